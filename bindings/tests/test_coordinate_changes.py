@@ -7,7 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 import xarray
+from harness import wait_until
 
+import epochstore
 from epochstore import InvalidArgumentError
 from epochstore.dataset import import_netcdf, write_dataset
 
@@ -188,3 +190,50 @@ def test_reversed_curvilinear_grid_with_noise_is_refused(container):
     with pytest.raises(InvalidArgumentError, match="'lat'.*'depth'"):
         write_dataset(container, make_grid(2)[["sst"]].isel(y=slice(None, None, -1)))
     write_dataset(container, make_grid(2)[["sst"]])
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        lambda dataset: dataset.isel(lat=0).reset_coords()[["sst", "lat"]],
+        lambda dataset: dataset.isel(lat=0).reset_coords()[["sst", "area"]],
+        lambda dataset: dataset.isel(lat=[2, 1, 0]).drop_vars("lat").reset_coords(),
+    ],
+)
+def test_data_variable_does_not_replace_a_coordinate(container, select):
+    dataset = make_dataset().assign_coords(area=("lat", [4.0, 5.0, 6.0]))
+    write_dataset(container, dataset)
+    with pytest.raises(InvalidArgumentError, match="'(lat|area)'.*relabel"):
+        write_dataset(container, select(dataset.drop_vars("depth")))
+    write_dataset(container, dataset[["sst"]].reset_coords())
+
+
+def test_data_variable_can_change_its_order_and_dimensions(container):
+    dataset = make_dataset().drop_vars("lat").assign(wind=("lat", [1, 2, 3]))
+    write_dataset(container, dataset)
+    for indexer in [2, 1, 0], 0:
+        write_dataset(container, dataset[["sst", "wind"]].isel(lat=indexer))
+
+
+def test_dataset_skips_a_number_that_another_writer_has_aborted(container, monkeypatch):
+    get_next_epoch, other = container.get_next_epoch, epochstore.connect()
+
+    def lose_number():
+        monkeypatch.undo()
+        number = get_next_epoch()
+        other.open_container(container.name).open_epoch(number).abort()
+        return number
+
+    monkeypatch.setattr(container, "get_next_epoch", lose_number)
+    assert write_dataset(container, make_dataset()).epoch == 2
+
+
+def test_dataset_reports_the_unobserved_abort_of_its_dependency(container):
+    epoch = container.open_epoch(1)
+    second = container.open_epoch(2)
+    future = second.commit_async()
+    epoch.abort()
+    wait_until(future.done)
+    with pytest.raises(epochstore.EpochAbortedError, match="has not observed"):
+        write_dataset(container, make_dataset())
+    assert future.exception()

@@ -4,9 +4,10 @@ An array keeps the labels that were current when its epoch last declared it. The
 its undecided epochs (see _array_log.py) and the newest snapshot give those labels.
 """
 
+import functools
 import itertools
-from collections.abc import Iterable, Iterator
-from typing import NamedTuple
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -25,7 +26,11 @@ from ..reader import ArrayReader
 from ..writer import Epoch
 from .label_comparison import has_characters, list_reordered_dimensions
 from .model import Schema, Variable
-from .time_bounds import read_stored_array
+from .time_bounds import read_array_attributes, read_stored_array
+
+# Of the arrays with equal dimensions, which have the same coordinates in xarray. Reading the
+# attributes of all would make each rewrite of a variable slower with the size of the container.
+_MAX_SAMPLE_COUNT = 8
 
 
 class _Coordinate(NamedTuple):
@@ -43,7 +48,10 @@ def read_dataset_labels(epoch: Epoch, schema: Schema) -> DatasetLabels | None:
     """Copies the variables that label the elements of others, if `epoch` can check them."""
     if not (log := epoch._array_log):
         return None
+    arrays = _list_arrays(epoch)
+    other_arrays = [array for array in arrays if array.name not in schema.variables]
     label_dimensions = _find_coordinates(schema)
+    label_dimensions |= _find_replaced_coordinates(epoch, schema, label_dimensions, arrays)
     coordinates = {}
     for name, dimensions in label_dimensions.items():
         variable = schema.variables[name]
@@ -52,10 +60,7 @@ def read_dataset_labels(epoch: Epoch, schema: Schema) -> DatasetLabels | None:
         if (
             not hasattr(data, "dask")
             or data.nbytes <= MAX_COPIED_BYTES
-            or any(
-                ordered.intersection(array.dimension_names) and array.name not in schema.variables
-                for array in _list_arrays(epoch)
-            )
+            or _select_arrays(other_arrays, ordered)
         ):
             data = np.array(data[tuple(slice(0, length) for length in data.shape)])
             data.flags.writeable = False
@@ -80,23 +85,58 @@ def _share_previous_copy(log: ArrayLog, name: str, data: np.ndarray) -> np.ndarr
 def _find_coordinates(schema: Schema) -> dict[str, tuple[str, ...]]:
     """Returns the dimensions of the labels, by variable name."""
     owners: list[Schema | Variable] = [schema, *schema.variables.values()]
-    references = {
-        reference.rpartition("/")[2]
-        for owner in owners
-        for reference in str(owner.attributes.get("coordinates", "")).split()
+    references = {name for owner in owners for name in _list_references(owner.attributes)}
+    return {
+        name: _get_label_dimensions(variable)
+        for name, variable in schema.variables.items()
+        if name.rpartition("/")[2] in references
+        or variable.layout.get("is_global_coordinate")
+        or is_dimension_coordinate(name, _get_label_dimensions(variable))
     }
-    coordinates = {}
-    for name, variable in schema.variables.items():
-        dimensions = variable.dimensions
-        if has_characters(variable.data) and not variable.layout.get("is_single_bytes"):
-            dimensions = dimensions[:-1]
-        if (
-            name.rpartition("/")[2] in references
-            or variable.layout.get("is_global_coordinate")
-            or is_dimension_coordinate(name, dimensions)
+
+
+def _list_references(attributes: Mapping[str, Any]) -> list[str]:
+    return [path.rpartition("/")[2] for path in str(attributes.get("coordinates", "")).split()]
+
+
+def _get_label_dimensions(variable: Variable) -> tuple[str, ...]:
+    is_text = has_characters(variable.data) and not variable.layout.get("is_single_bytes")
+    return variable.dimensions[:-1] if is_text else variable.dimensions
+
+
+def _find_replaced_coordinates(
+    epoch: Epoch,
+    schema: Schema,
+    coordinates: dict[str, tuple[str, ...]],
+    arrays: list[ArrayDescription],
+) -> dict[str, tuple[str, ...]]:
+    """Returns the data variables that replace a coordinate of the arrays that `schema` omits."""
+
+    @functools.cache
+    def read_references(name: str) -> list[str]:
+        return _list_references(read_array_attributes(epoch, name) or {})
+
+    other_arrays = [array for array in arrays if array.name not in schema.variables]
+    groups: dict[tuple[str, ...], list[str]] = {}
+    for array in other_arrays:
+        groups.setdefault(array.dimension_names, []).append(array.name)
+    indexed = {item[0] for key, item in coordinates.items() if is_dimension_coordinate(key, item)}
+    result = {}
+    for stored in arrays:
+        if stored.name not in schema.variables or stored.name in coordinates:
+            continue
+        previous = stored.dimension_names[: stored.ndim - has_characters(stored)]
+        current = _get_label_dimensions(schema.variables[stored.name])
+        if indexed.issuperset(previous) and set(previous) <= set(current):
+            continue
+        if is_dimension_coordinate(stored.name, previous) or any(
+            stored.name.rpartition("/")[2] in read_references(name)
+            for dimensions, names in groups.items()
+            if set(previous).issubset(dimensions)
+            for name in (names[:_MAX_SAMPLE_COUNT] if set(previous) <= set(current) else names)
         ):
-            coordinates[name] = dimensions
-    return coordinates
+            result[stored.name] = current
+    return result
 
 
 def _list_ordered_dimensions(

@@ -85,7 +85,7 @@ def _read_related_arrays(epoch: Epoch, schema: Schema) -> _Arrays:
     references, replaced = [], {}
     for name, variable in schema.variables.items():
         if is_date_unit(variable.attributes.get("units")) or variable.dimensions == (name,):
-            attributes = _read_attributes(epoch, name) or {}
+            attributes = read_array_attributes(epoch, name) or {}
             replaced[name] = variable.dimensions, attributes
             references += [
                 str(item["bounds"])
@@ -104,12 +104,12 @@ def _read_related_arrays(epoch: Epoch, schema: Schema) -> _Arrays:
         shape[:axis] + shape[axis + 1 :] for shape in shapes for axis in range(len(shape))
     }
     return replaced | {
-        array.name: (array.dimension_names, _read_attributes(epoch, array.name) or {})
+        array.name: (array.dimension_names, read_array_attributes(epoch, array.name) or {})
         for array in bounds + [array for array in arrays if array.shape in parent_shapes]
     }
 
 
-def _read_attributes(epoch: Epoch, name: str) -> dict[str, Any] | None:
+def read_array_attributes(epoch: Epoch, name: str) -> dict[str, Any] | None:
     """Returns None unless a dataset of this rank, or the newest snapshot, has the array `name`."""
     if name in epoch._dataset_attributes:
         return epoch._dataset_attributes[name]

@@ -26,7 +26,7 @@ from .._schema.time_bounds import (
 from .._schema.time_decoding import TIME_KEYS, decode_like_engine, unify_date_types
 from .._schema.writer import DaskWrite, get_array_spec, write_schema
 from ..client import Container
-from ..errors import ConflictError, EpochClosedError
+from ..errors import ConflictError, EpochAbortedError, EpochClosedError
 from ..reader import Snapshot
 from ..writer import Epoch
 
@@ -46,7 +46,13 @@ class DatasetCommit:
         while True:
             try:
                 return self._join_epoch(number, writer_count)
-            except (ConflictError, EpochClosedError):  # Another writer may have taken the number.
+            except (ConflictError, EpochAbortedError, EpochClosedError) as error:
+                # Another writer may have taken the number. A join aborts its own epoch only for
+                # the caller's read_epoch, or for an abort that this client has not observed.
+                if isinstance(error, EpochAbortedError) and (
+                    self.read_epoch is not None or "has not observed" in str(error)
+                ):
+                    raise
                 refused_number, number = number, self.container.get_next_epoch()
                 if number <= refused_number:
                     raise
