@@ -88,6 +88,17 @@ class CodedReadTest : public ClientFaultsTest {
     }
   }
 
+  void partition_servers(const std::vector<uint32_t>& left_side,
+                         const std::vector<uint32_t>& right_side) {
+    auto& network = simulation_.get_network();
+    for (const uint32_t left : left_side) {
+      for (const uint32_t right : right_side) {
+        network.block_link(server_nodes_[left]->get_host(), server_nodes_[right]->get_host());
+        network.block_link(server_nodes_[right]->get_host(), server_nodes_[left]->get_host());
+      }
+    }
+  }
+
   double sum_metric(const std::string& name) { return simulation_.sum_metrics()[name]; }
 
   std::vector<uint64_t> elements_;
@@ -155,16 +166,23 @@ TEST_F(CodedReadTest, TimesOutIfTwoMembersAreDeadAndAThirdIsSilent) {
 TEST_F(CodedReadTest, TimesOutIfThePeersOfEveryDecoderAreCutOff) {
   ASSERT_EQ(verify_tiles(kTileSide).to_string(), "ok");
   server_nodes_[0]->crash(simulation::CrashKind::kProcess);
-  for (const uint32_t left : {1, 2}) {
-    for (const uint32_t right : {3, 4, 5}) {
-      auto& network = simulation_.get_network();
-      network.block_link(server_nodes_[left]->get_host(), server_nodes_[right]->get_host());
-      network.block_link(server_nodes_[right]->get_host(), server_nodes_[left]->get_host());
-    }
-  }
+  partition_servers({1, 2}, {3, 4, 5});
   const Duration duration =
       measure_duration([&] { EXPECT_EQ(verify_tiles(77).code(), ErrorCode::kTimeout); });
   EXPECT_LT(duration / 1s, 60);  // A decoder waits for its silent peers several times.
+}
+
+// Any member answers for a small value, but needs its peers' cells.
+TEST_F(CodedReadTest, SmallValueTimesOutIfNoMemberReachesEnoughPeers) {
+  const ReadableObject object = *run(snapshot_->open_key_value("values"));
+  partition_servers({0, 1, 2}, {3, 4, 5});
+  const std::string key = "5001";
+  ErrorCode code = ErrorCode::kOk;
+  TaskScope tasks;
+  tasks.spawn(snapshot_->get_many(object, {&key, 1}),
+              [&](const auto& values) { code = values.status().code(); });
+  simulation_.run_for(40s);
+  EXPECT_EQ(code, ErrorCode::kTimeout);
 }
 
 TEST_F(CodedReadTest, ASlowDecodingDoesNotTimeOut) {

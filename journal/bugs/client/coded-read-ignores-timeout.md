@@ -13,4 +13,7 @@ Also, since [progress is judged per item](../../design/write-progress.md), any r
 **Fix.** Only a response that completes an item is progress, and every error that a server sends counts as a failure. A degraded route is unreachable while its group has fewer than k members
 that are not bypassed. A request on such a route, or a degraded one after a failed decoding, does not suspend the timeout, which is checked before each further attempt to decode.
 
-**Test.** `CodedReadTest.TimesOutIfTwoMembersAreDeadAndAThirdIsSilent`, and `test_coded_read_times_out_without_enough_members` with real processes.
+**A sibling,** found by a model tester of the core, and also in 0.9.0: a value of up to 16 KiB has no degraded route, since any member answers for it. With the group partitioned into halves, its read ignored
+the timeout, because one of the slowly failing members always had a request. Such an item now counts as being decoded. Reading its cells from their owners would even succeed there, and was not built.
+
+**Tests.** `CodedReadTest.SmallValueTimesOutIfNoMemberReachesEnoughPeers`, `CodedReadTest.TimesOutIfTwoMembersAreDeadAndAThirdIsSilent`, and `test_coded_read_times_out_without_enough_members` with real processes.

@@ -157,7 +157,7 @@ void ReadScheduler::assign_item(const ItemPointer& item, Time now) {
       item->tried_servers.push_back(*server);
       continue;
     }
-    if (route.is_degraded && item->has_failed_decoding && enforce_timeout(*item)) return;
+    if (item->repeats_failed_decoding(route) && enforce_timeout(*item)) return;
     return enqueue_item(item, route, now);
   }
   handle_exhausted_item(item);
@@ -442,7 +442,7 @@ size_t ReadScheduler::accept_results(const Request& request, const Envelope& res
         corrupt_items.push_back(item);
       }
       if (item->is_pending()) item->record_failure(request.route.server);
-      item->has_failed_decoding |= request.route.is_degraded;
+      item->has_failed_decoding |= item->needs_peers(request.route);
       offset += size;
     } else if (index != 0) {
       // The values exceeded the server's response limit.
@@ -525,11 +525,10 @@ bool ReadScheduler::enforce_timeout(Item& item) {
   const auto has_progress = [&](const ReplicaSelector::Member& member) {
     const Route route = get_route(member.server, item);
     return get_queue(route).served_time > check_time && !item.is_failing_at(member.server) &&
-           !(route.is_degraded && item.has_failed_decoding && !is_reachable(route, item));
+           !(item.repeats_failed_decoding(route) && !is_reachable(route, item));
   };
   const auto is_promising = [&](const Request* request) {
-    return is_reachable(request->route, item) &&
-           !(request->route.is_degraded && item.has_failed_decoding);
+    return is_reachable(request->route, item) && !item.repeats_failed_decoding(request->route);
   };
   const GroupId group = item.get_request().group;
   if (!item.timeout_start_time || std::ranges::any_of(selector_.get_members(group), has_progress)) {

@@ -50,6 +50,13 @@ struct ReadScheduler::Item {
     return get_target().has_same_view(other.get_target()) && is_urgent() == other.is_urgent() &&
            is_lookup() == other.is_lookup();
   }
+  // The member that answers for a whole coded value fetches its other cells.
+  bool needs_peers(Route route) const {
+    return route.is_degraded || (!cell_slots && get_target().grid.data_count > 1);
+  }
+  bool repeats_failed_decoding(Route route) const {
+    return has_failed_decoding && needs_peers(route);
+  }
   bool has_tried(ServerId server) const { return std::ranges::count(tried_servers, server) != 0; }
   bool is_failing_at(ServerId server) const {
     return std::ranges::count(failed_servers, server) == kMaxFailureCount;
