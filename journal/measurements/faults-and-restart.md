@@ -29,6 +29,7 @@ One machine has neither the unequal processors nor the tunnels' cost per packet,
 2. At full size: do the changes to background traffic and reads meet their targets, and are three copies and the healthy checkpoint no slower than in 0.9.0 on the same machines?
 3. Does a checkpoint on 3,200 servers still abort?
 4. On 100 servers: does the restart with a silent rack collapse there too, and does it stop doing so if fragment requests wait for the unanswered call to their member?
+5. Do the promises hold on 1,000 servers under faults? One machine starves them of CPU, and has no real packet delay. 100 machines with ten servers each are the smallest set that has a core per ten servers.
 
 ## 100 servers
 
