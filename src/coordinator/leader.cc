@@ -442,6 +442,7 @@ void Leader::handle_tick() {
     history_restorer_.propose_restorations();
     witness_planner_.handle_tick();
     publisher_.propose_publications();
+    logged_requests_.handle_tick();
   }
   propose_registrations();
   release_held_requests();

@@ -38,12 +38,34 @@ void LoggedRequestService::propose_request(const Requester& requester, wire::Mes
   if (const Status status = check_request(message); !status.is_ok()) {
     return context_.connections.send_response(requester, status);
   }
+  if (components_.space.lacks_reports_for(message)) {
+    held_updates_.emplace_back(requester, std::move(message),
+                               context_.get_time() + context_.settings.lag_timeout);
+    return;
+  }
   if (!message.has_create_container() && !message.has_create_named_snapshot() &&
       !message.has_add_layout()) {
     return propose_admitted_request(requester, std::move(message), /*manifest_bytes=*/0);
   }
   waiting_requests_.emplace_back(requester, std::move(message));
   admit_waiting_requests();
+}
+
+void LoggedRequestService::handle_tick() {
+  for (HeldUpdate& held : std::exchange(held_updates_, {})) {
+    if (!context_.connections.is_open(held.requester.connection)) continue;
+    if (!components_.space.lacks_reports_for(held.message)) {
+      propose_admitted_request(held.requester, std::move(held.message), /*manifest_bytes=*/0);
+    } else if (context_.get_time() < held.deadline) {
+      held_updates_.push_back(std::move(held));
+    } else {
+      context_.connections.send_response(
+          held.requester,
+          Status(ErrorCode::kTimeout,
+                 "the space for a larger retention policy is unknown, since all servers of one of "
+                 "the container's groups are down"));
+    }
+  }
 }
 
 void LoggedRequestService::admit_waiting_requests() {
@@ -78,6 +100,8 @@ void LoggedRequestService::release_manifest_bytes(size_t byte_count) {
 }
 
 void LoggedRequestService::fail_waiting_requests(const Status& error) {
+  for (const HeldUpdate& held : std::exchange(held_updates_, {}))
+    context_.connections.send_response(held.requester, error);
   for (const auto& [requester, message] : std::exchange(waiting_requests_, {})) {
     context_.connections.send_response(requester, error);
   }

@@ -39,6 +39,7 @@ class LoggedRequestService {
 
   // The request is authorized, and RequestTraits::is_logged.
   void propose_request(const Requester& requester, wire::Message message);
+  void handle_tick();
   void fail_waiting_requests(const Status& error);
 
  private:
@@ -54,6 +55,12 @@ class LoggedRequestService {
     bool makes_revision = true;  // See stored::Request::is_log_unconfirmed.
     CommitPublisher::Fallback publication_fallback = CommitPublisher::Fallback::kNone;
     size_t manifest_bytes = 0;  // What the request takes of the window for manifest growth.
+  };
+
+  struct HeldUpdate {
+    Requester requester;
+    wire::Message message;
+    Duration deadline{};
   };
 
   void admit_waiting_requests();
@@ -80,6 +87,7 @@ class LoggedRequestService {
   // New layouts, containers and names, which enlarge every server's manifest.
   std::deque<std::pair<Requester, wire::Message>> waiting_requests_;
   size_t unrecorded_manifest_bytes_ = 0;
+  std::vector<HeldUpdate> held_updates_;    // See SpaceMonitor::lacks_reports_for().
   std::unique_ptr<Timer> placement_timer_;  // While the first of them waits for its layout.
 };
 

@@ -37,6 +37,14 @@ void SpaceMonitor::Demand::add_demand(const Demand& other, double sign) {
   }
 }
 
+void SpaceMonitor::ServerSpace::add_demand(const ContainerSpace& container, double sign) const {
+  total_demand.add_demand(container.demand, sign);
+  if (container.demand.required_bytes == 0) return;
+  const auto entry = demands.try_emplace(container.groups).first;
+  entry->second.add_demand(container.demand, sign);
+  if (entry->second.required_bytes == 0) demands.erase(entry);
+}
+
 void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& report) {
   if (!spaces_.contains(server)) spaces_.resize(server.value + 1);
   ServerSpace& space = spaces_[server];
@@ -49,8 +57,6 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
   } else {
     full_manifest_servers_.erase(server);
   }
-  const Membership& membership = context_.get_membership();
-  space.demands.resize(membership.get_layouts().size());
   for (const wire::ContainerReport& container : report.containers()) {
     const Container* state = find_or_null(context_.state.get_containers(), container.container());
     if (!state) continue;
@@ -59,7 +65,7 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
     if (entry.replica_sizes != container.replica_sizes()) used_bytes_.erase(container.container());
     if (!container.keeps_retained_bytes()) entry.retained_bytes.clear();
     auto retained_bytes = std::move(entry.retained_bytes);
-    entry = {.layout_index = membership.get_layout_index(GroupId(state->get_layout().first_group)),
+    entry = {.groups = {state->get_layout().first_group, state->get_layout().get_end_group()},
              .retained_bytes = std::move(retained_bytes),
              .checkpoint_bytes = container.checkpoint_bytes(),
              .max_checkpoint_bytes = container.max_checkpoint_bytes(),
@@ -108,7 +114,7 @@ void SpaceMonitor::update_holders(uint64_t container, ServerId server, bool is_h
 void SpaceMonitor::handle_container_deletion(uint64_t container) {
   for (ServerSpace& space : spaces_) {
     if (const ContainerSpace* entry = find_or_null(space.containers, container)) {
-      space.demands[entry->layout_index].add_demand(entry->demand, -1);
+      space.add_demand(*entry, -1);
       space.containers.erase(container);
     }
   }
@@ -257,7 +263,7 @@ void SpaceMonitor::update_demand(ServerId server, const ContainerSpace& space,
       plan.has_next_checkpoint ? static_cast<double>(space.max_checkpoint_bytes) : 0;
   const double retained_bytes =
       kSpaceAmplification * estimate_stored_bytes(space, plan.retained_epochs);
-  spaces_[server].demands[space.layout_index].add_demand(space.demand, -1);
+  spaces_[server].add_demand(space, -1);
   space.demand = {
       .retained_bytes = std::round(retained_bytes),
       .required_bytes =
@@ -265,7 +271,7 @@ void SpaceMonitor::update_demand(ServerId server, const ContainerSpace& space,
       .unheld_bytes = std::round(next_bytes + kSpaceAmplification *
                                                   estimate_stored_bytes(space, plan.policy_epochs)),
       .unfilled_bytes = std::round(plan.unfilled_count * checkpoint_bytes)};
-  spaces_[server].demands[space.layout_index].add_demand(space.demand, 1);
+  spaces_[server].add_demand(space, 1);
 }
 
 size_t SpaceMonitor::update_plan(uint64_t id, const std::vector<ServerId>& holders) const {
@@ -309,9 +315,9 @@ const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() 
   forecasts_.assign(membership.get_server_count(), {});
   const IdVector<ServerId, double> weights = membership.list_weights();
   for (const ServerId server : spaces_.get_ids()) {
-    for (const Demand& demand : spaces_[server].demands) forecasts_[server].add_demand(demand, 1);
+    forecasts_[server].add_demand(spaces_[server].total_demand, 1);
+    forecasts_[server].weight = weights[server];
     if (is_up_(server) && membership.get_server(server).state() == wire::ServerEntry::ACTIVE) {
-      forecasts_[server].weight = weights[server];
       forecasts_[server].capacity_bytes = static_cast<double>(spaces_[server].capacity_bytes);
     }
   }
@@ -319,21 +325,43 @@ const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() 
   return forecasts_;
 }
 
-// The part of its capacity that each server keeps for the replicas of the largest one.
-double SpaceMonitor::compute_rebuild_fraction() const {
+// The last report of a server that is down gets outdated with each commit. So it counts only while
+// too few of the container's servers are up for one.
+std::vector<ServerId> SpaceMonitor::list_limiting_servers(const Container& container) const {
+  const Membership& membership = context_.get_membership();
   const auto& forecasts = get_forecasts();
-  int server_count = 0;
+  const std::vector<ServerId>* holders = find_or_null(holders_, container.get_id());
+  DomainSet domains;
+  for (size_t index = 0; holders && index < holders->size() && domains.get_count() < kMinCopyCount;
+       ++index) {
+    if (is_up_((*holders)[index])) domains.add_domain(membership.get_domain((*holders)[index]));
+  }
+  const bool counts_down_servers =
+      holders && !holders->empty() && domains.get_count() < kMinCopyCount;
+  std::vector<ServerId> servers;
+  for (const ServerId server : spaces_.get_ids()) {
+    if (forecasts[server].capacity_bytes != 0 ||
+        (counts_down_servers && spaces_[server].capacity_bytes != 0 &&
+         membership.get_server(server).state() == wire::ServerEntry::ACTIVE &&
+         !membership.get_groups_of(server).empty())) {
+      servers.push_back(server);
+    }
+  }
+  return servers;
+}
+
+// The part of its capacity that each of `servers` keeps for the replicas of the largest one.
+double SpaceMonitor::compute_rebuild_fraction(const std::vector<ServerId>& servers) const {
+  const auto& forecasts = get_forecasts();
   double max_weight = 0;
   double total_weight = 0;
-  for (const ServerId server : forecasts.get_ids()) {
-    if (forecasts[server].capacity_bytes == 0) continue;
-    ++server_count;
+  for (const ServerId server : servers) {
     max_weight = std::max(max_weight, forecasts[server].weight);
     total_weight += forecasts[server].weight;
   }
   // A server has at most one of a group's replicas.
-  return server_count > kReplicaCount ? std::min(max_weight / total_weight, 1.0 / kReplicaCount)
-                                      : 0;
+  return servers.size() > kReplicaCount ? std::min(max_weight / total_weight, 1.0 / kReplicaCount)
+                                        : 0;
 }
 
 // Returns `epoch_count` plus the container's further checkpoints that fit on the fullest server,
@@ -342,24 +370,24 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_limit(const Container& cont
                                                            int64_t epoch_count,
                                                            bool is_retention_change) const {
   const IdVector<ServerId, Forecast>& forecasts = get_forecasts();
-  const double usable_fraction = 1 - compute_rebuild_fraction();
+  const std::vector<ServerId> servers = list_limiting_servers(container);
+  const double usable_fraction = 1 - compute_rebuild_fraction(servers);
   const bool can_grow = is_retention_change || is_active(container);
   std::optional<stored::SpaceLimit> limit;
   bool has_skipped_server = false;
-  for (const ServerId server : forecasts.get_ids()) {
+  for (const ServerId server : servers) {
     const Forecast& forecast = forecasts[server];
-    if (forecast.capacity_bytes == 0) continue;
-    double free_bytes = usable_fraction * forecast.capacity_bytes - forecast.required_bytes;
+    const auto capacity_bytes = static_cast<double>(spaces_[server].capacity_bytes);
+    double free_bytes = usable_fraction * capacity_bytes - forecast.required_bytes;
     // A retention policy that can never fit fills the disk with or without pins.
-    if (is_retention_change || forecast.unfilled_bytes <= forecast.capacity_bytes) {
+    if (is_retention_change || forecast.unfilled_bytes <= capacity_bytes) {
       free_bytes -= forecast.unfilled_bytes;
     }
     const ContainerSpace* space = find_or_null(spaces_[server].containers, container.get_id());
     const double epoch_bytes =
         space && can_grow ? kSpaceAmplification * static_cast<double>(space->checkpoint_bytes) : 0;
     // No refusal helps a server that is full even without held epochs, and commits survive one.
-    if (forecast.unheld_bytes > forecast.capacity_bytes &&
-        !std::exchange(has_skipped_server, true)) {
+    if (forecast.unheld_bytes > capacity_bytes && !std::exchange(has_skipped_server, true)) {
       continue;
     }
     const auto count = static_cast<uint32_t>(clamp_count(
@@ -403,62 +431,86 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_request_limit(
   return find_held_epoch_limit(*container);
 }
 
-// The groups of one layout differ little in size, so each further one counts with their mean.
-double SpaceMonitor::estimate_replica_bytes(double Demand::* demand, size_t layout_index) const {
-  const Membership& membership = context_.get_membership();
-  const IdVector<ServerId, Forecast>& forecasts = get_forecasts();
-  double total_bytes = 0;
-  for (const ServerId server : spaces_.get_ids()) {
-    const std::vector<Demand>& demands = spaces_[server].demands;
-    if (forecasts[server].capacity_bytes == 0 || layout_index >= demands.size()) continue;
-    total_bytes += demands[layout_index].*demand;
+bool SpaceMonitor::lacks_reports_for(const wire::Message& request) const {
+  const Container* container =
+      find_or_null(context_.state.get_containers(), request.update_container().container());
+  if (!container) return false;
+  const wire::ContainerSettings& current = container->get_settings();
+  const wire::ContainerSettings& requested = request.update_container().settings();
+  if (requested.retain_count() <= current.retain_count() &&
+      count_max_aged_epochs(requested.retain_by_age()) <=
+          count_max_aged_epochs(current.retain_by_age())) {
+    return false;
   }
-  double total_count = 0;
-  for (const GroupId group : membership.get_layouts()[layout_index].get_group_ids()) {
-    for (const Membership::Replica& replica : membership.get_replicas(group)) {
-      total_count += !replica.is_learner && forecasts[replica.server].capacity_bytes != 0;
-    }
-  }
-  return total_bytes / std::max(total_count, 1.0);
+  const auto has_report = [&](const Membership::Replica& replica) {
+    return spaces_.contains(replica.server) &&
+           spaces_[replica.server].containers.contains(container->get_id());
+  };
+  return std::ranges::any_of(container->get_histories().get_entries(), [&](const auto& entry) {
+    return std::ranges::none_of(context_.get_membership().get_replicas(entry.group), has_report);
+  });
 }
 
-IdVector<ServerId, int> SpaceMonitor::list_max_group_counts(
-    double Demand::* demand, const GroupLayout& layout,
-    const stored::ChangeMembers& planned) const {
+// A container spreads its data evenly over its own groups, so each counts with their mean.
+IdVector<GroupId, double> SpaceMonitor::estimate_replica_bytes(double Demand::* demand) const {
+  const Membership& membership = context_.get_membership();
+  ServerMask is_up(membership.get_server_count());
+  std::map<GroupRange, double> total_bytes;
+  for (const ServerId server : spaces_.get_ids()) {
+    is_up[server] = is_up_(server);
+    if (!is_up[server]) continue;
+    const auto& groups = membership.get_groups_of(server);
+    for (const auto& [range, sum] : spaces_[server].demands) {
+      // A server still reports the size of a checkpoint after it has dropped the replicas.
+      const auto group = std::ranges::lower_bound(groups, GroupId(range.first));
+      if (group != groups.end() && group->value < range.second) total_bytes[range] += sum.*demand;
+    }
+  }
+  std::vector<int> counts_below = {0};  // By group: the complete replicas of all lower ones.
+  for (const GroupId group : membership.get_group_ids()) {
+    int count = counts_below.back();
+    for (const Membership::Replica& replica : membership.get_replicas(group))
+      count += !replica.is_learner && is_up[replica.server];
+    counts_below.push_back(count);
+  }
+  IdVector<GroupId, double> replica_bytes(membership.get_group_count());
+  for (const auto& [range, byte_count] : total_bytes) {
+    const auto [first, end] = range;
+    const double mean_bytes = byte_count / std::max(counts_below[end] - counts_below[first], 1);
+    for (uint32_t group = first; group < end; ++group) replica_bytes[GroupId(group)] += mean_bytes;
+  }
+  return replica_bytes;
+}
+
+SpaceBudget SpaceMonitor::make_budget(double Demand::* demand, const GroupLayout& layout,
+                                      const stored::ChangeMembers& planned) const {
   const Membership& membership = context_.get_membership();
   const IdVector<ServerId, Forecast>& forecasts = get_forecasts();
-  std::vector<double> replica_bytes;  // By layout index.
-  while (replica_bytes.size() < membership.get_layouts().size()) {
-    replica_bytes.push_back(estimate_replica_bytes(demand, replica_bytes.size()));
+  SpaceBudget budget{estimate_replica_bytes(demand), IdVector<ServerId, double>(forecasts.size())};
+  if (std::ranges::all_of(layout.get_group_ids(),
+                          [&](GroupId group) { return budget.replica_bytes[group] == 0; })) {
+    return {};
   }
-  IdVector<ServerId, double> replica_counts(forecasts.size());
-  IdVector<ServerId, double> reserved_bytes(forecasts.size());
-  const auto add_replica = [&](GroupId group, ServerId server, bool is_learner) {
-    if (layout.contains_group(group)) {
-      replica_counts[server] += !is_learner;
-    } else if (is_learner) {
-      reserved_bytes[server] += replica_bytes[membership.get_layout_index(group)];
-    }
-  };
+  // A server reports no checkpoint size for a replica that it has only copied.
+  IdVector<ServerId, double> expected_bytes(forecasts.size());
   for (const GroupId group : membership.get_group_ids()) {
     for (const Membership::Replica& replica : membership.get_replicas(group)) {
-      add_replica(group, replica.server, replica.is_learner);
+      if (replica.is_learner) {
+        budget.reserve_replica(group, replica.server);
+      } else {
+        expected_bytes[replica.server] += budget.replica_bytes[group];
+      }
     }
   }
-  for (const stored::ChangeMembers::Addition& addition : planned.additions()) {
-    add_replica(GroupId(addition.group()), ServerId(addition.server()), /*is_learner=*/true);
-  }
-  const double item_bytes = replica_bytes[membership.get_layout_index(GroupId(layout.first_group))];
-  IdVector<ServerId, int> counts;
+  for (const stored::ChangeMembers::Addition& addition : planned.additions())
+    budget.reserve_replica(GroupId(addition.group()), ServerId(addition.server()));
   for (const ServerId server : forecasts.get_ids()) {
     const Forecast& forecast = forecasts[server];
-    const double free_bytes = forecast.capacity_bytes - forecast.*demand - reserved_bytes[server];
-    counts.push_back(
-        clamp_count(forecast.capacity_bytes == 0
-                        ? kUnlimitedCount
-                        : replica_counts[server] + count_fitting_items(free_bytes, item_bytes)));
+    budget.free_bytes[server] +=
+        (forecast.capacity_bytes == 0 ? HUGE_VAL : forecast.capacity_bytes) -
+        std::max(forecast.*demand, expected_bytes[server]);
   }
-  return counts;
+  return budget;
 }
 
 }  // namespace epochstore::coordinator

@@ -8,6 +8,7 @@
 
 #include "coordinator/leader/leader_context.h"
 #include "coordinator/leader/round_robin.h"
+#include "coordinator/leader/space_budget.h"
 
 namespace epochstore::coordinator {
 
@@ -60,14 +61,18 @@ class SpaceMonitor {
   std::optional<stored::SpaceLimit> find_held_epoch_limit(const Container& container) const;
   // Empty also if `request` cannot retain a further epoch.
   std::optional<stored::SpaceLimit> find_request_limit(const wire::Message& request) const;
-  // For each server, the number of groups of `layout` with which the `demand` of its forecast still
-  // fits, beside its learners in other layouts and those that `planned` adds there.
-  IdVector<ServerId, int> list_max_group_counts(double Demand::* demand, const GroupLayout& layout,
-                                                const stored::ChangeMembers& planned = {}) const;
+  // Whether `request` enlarges a retention policy, and no member of some group with data has yet
+  // reported that container to this leader.
+  bool lacks_reports_for(const wire::Message& request) const;
+  // For further replicas of `layout`, beside the `demand` of each server's forecast, its learners,
+  // and those that `planned` adds.
+  SpaceBudget make_budget(double Demand::* demand, const GroupLayout& layout,
+                          const stored::ChangeMembers& planned = {}) const;
 
  private:
+  using GroupRange = std::pair<uint32_t /*first*/, uint32_t /*end*/>;
   struct ContainerSpace {
-    size_t layout_index = 0;  // In Membership::get_layouts().
+    GroupRange groups;
     // Ascending by epoch. Every report replaces all entries, which would be slow in a map.
     std::vector<std::pair<EpochNumber, uint64_t>> retained_bytes;
     uint64_t checkpoint_bytes = 0;
@@ -86,7 +91,11 @@ class SpaceMonitor {
     uint64_t capacity_bytes = 0;
     uint64_t map_version = 0;
     boost::unordered_flat_map<uint64_t, ContainerSpace> containers;  // Never iterated.
-    mutable std::vector<Demand> demands;  // The sums over `containers`, by layout index.
+    mutable Demand total_demand;                                     // The sum over `containers`.
+    // The same by their groups, without sums that are zero.
+    mutable std::map<GroupRange, Demand> demands;
+
+    void add_demand(const ContainerSpace& container, double sign) const;
   };
   // What a container's demand depends on, besides the reports.
   struct RetentionPlan {
@@ -103,8 +112,9 @@ class SpaceMonitor {
   void update_holders(uint64_t container, ServerId server, bool is_holder);
   static double estimate_stored_bytes(const ContainerSpace& space,
                                       const std::vector<EpochNumber>& retained_epochs);
-  double estimate_replica_bytes(double Demand::* demand, size_t layout_index) const;
-  double compute_rebuild_fraction() const;
+  IdVector<GroupId, double> estimate_replica_bytes(double Demand::* demand) const;
+  std::vector<ServerId> list_limiting_servers(const Container& container) const;
+  double compute_rebuild_fraction(const std::vector<ServerId>& servers) const;
   bool is_active(const Container& container) const;
   RetentionPlan make_plan(const Container& container) const;
   void update_demand(ServerId server, const ContainerSpace& space, const RetentionPlan& plan) const;

@@ -90,6 +90,67 @@ TEST_F(SpaceMonitorTest, NewLeaderKeepsTheLimitUntilServersReport) {
   EXPECT_THAT(call_leader(make_acquire(100)), has_code(ErrorCode::kNoSpace));
 }
 
+TEST_F(SpaceMonitorTest, LimitsHoldWhileAllServersRestart) {
+  start_with_capacity(3, 7);
+  for (const auto& server : servers_) server->stop_process();
+  simulation_.run_for(2s);
+  auto update = start_call(
+      *client_, parse_text("update_container <container: 1 settings <retain_count: 9>>"));
+  simulation_.run_for(1s);
+  for (const auto& server : servers_) server->start_process();
+  EXPECT_THAT(simulation_.run_task(std::move(update)), has_code(ErrorCode::kNoSpace));
+}
+
+TEST_F(SpaceMonitorTest, NewLeaderGrantsNoLargerPolicyWithoutAReportOfEachGroup) {
+  creation_fields_ = "group_count: 1";
+  start_with_capacity(12, 0.6);
+  const wire::GroupEntry group = get_map().groups(0);
+  for (const wire::Member& member : group.members()) servers_[member.server()]->stop_process();
+  stop_coordinator(find_leader());
+  const auto set_retain_count = [this](int count) {
+    return start_call(
+        *client_, parse_text("update_container <container: 1 settings <retain_count: {}>>", count));
+  };
+  auto increase = set_retain_count(9);
+  EXPECT_THAT(simulation_.run_task(set_retain_count(1)), is_ok());
+  simulation_.run_for(20s);
+  for (const wire::Member& member : group.members()) servers_[member.server()]->start_process();
+  EXPECT_THAT(simulation_.run_task(std::move(increase)), has_code(ErrorCode::kNoSpace));
+  EXPECT_THAT(simulation_.run_task(set_retain_count(2)), is_ok());
+}
+
+TEST_F(SpaceMonitorTest, GroupOfASmallContainerMovesOnlyToAServerWithRoomForIt) {
+  creation_fields_ = "group_count: 1";
+  start_with_capacity(4, 1);
+  const wire::GroupEntry group = get_map().groups(0);
+  ServerId target(0);
+  while (find_member(group, target)) ++target.value;
+  // The group needs 3,200 bytes, and the mean of the 16 groups is 200.
+  servers_[target.value]->capacity_bytes = 3000;
+  simulation_.run_for(1s);
+  const uint32_t source = group.members(0).server();
+  expect_success(parse_text("set_server_state <servers: {} state: DRAINING>", source));
+  simulation_.run_for(30s);
+  EXPECT_EQ(get_cluster_status().servers(source).group_count(), 1);
+  EXPECT_THAT(describe_problems(), HasSubstr("1 groups wait for a new replica"));
+  servers_[target.value]->capacity_bytes = 3300;
+  wait_until_settled();
+  EXPECT_EQ(get_cluster_status().servers(source).group_count(), 0);
+}
+
+// Small containers use the lowest groups.
+TEST_F(SpaceMonitorTest, AddedServerTakesNoMoreThanItsShareOfTheLowestGroups) {
+  start_cluster(9, 200);
+  expect_success(parse_text("add_server <address: 'server-9' failure_domain: 'domain-9'>"));
+  start_server();
+  wait_until_settled();
+  const wire::ClusterMap map = get_map();
+  int replica_count = 0;
+  for (int group = 0; group < 40; ++group)
+    replica_count += find_member(map.groups(group), ServerId(9)) != nullptr;
+  EXPECT_LE(replica_count, 20);  // The mean is 12.
+}
+
 TEST_F(SpaceMonitorTest, FullClusterGrantsOnePinAndReportsTheProblem) {
   start_with_capacity(3, 2);
   EXPECT_THAT(describe_problems(),

@@ -64,16 +64,25 @@ void add_blocked_rebuild(const LeaderContext& context, const SpaceMonitor& space
     return;
   }
   const Membership& membership = context.get_membership();
+  const auto is_leaving = [&](const Membership::Replica& replica) {
+    const wire::ClusterStatus::Server& server =
+        status.servers(static_cast<int>(replica.server.value));
+    return !server.is_up() || server.entry().state() != wire::ServerEntry::ACTIVE;
+  };
   ServerMask full_servers(membership.get_server_count());
   for (const GroupLayout& layout : membership.get_layouts()) {
-    const IdVector<ServerId, int> max_counts =
-        space.list_max_group_counts(&SpaceMonitor::Demand::required_bytes, layout);
-    for (const ServerId server : membership.get_server_ids()) {
-      full_servers[server] |=
-          std::ranges::count_if(membership.get_groups_of(server), [&](GroupId group) {
-            return layout.contains_group(group);
-          }) >= max_counts[server];
+    const SpaceBudget budget = space.make_budget(&SpaceMonitor::Demand::required_bytes, layout);
+    if (budget.free_bytes.empty()) continue;
+    std::optional<GroupId> largest_group;  // Of those that wait.
+    for (const GroupId group : layout.get_group_ids()) {
+      if (std::ranges::any_of(membership.get_replicas(group), is_leaving) &&
+          (!largest_group || budget.replica_bytes[group] > budget.replica_bytes[*largest_group])) {
+        largest_group = group;
+      }
     }
+    if (!largest_group) continue;
+    for (const ServerId server : membership.get_server_ids())
+      full_servers[server] |= !budget.has_room(*largest_group, server);
   }
   const size_t full_count = list_servers(full_servers).size();
   if (full_count == 0) return;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "common/hash.h"
 #include "coordinator/placement/server_loads.h"
 
 namespace epochstore::coordinator {
@@ -82,8 +83,8 @@ class Planner {
 
   // Each layout is balanced by itself, since a checkpoint loads the replicas of only one.
   void plan_layout(const LayoutGroups& groups, bool may_rebalance) {
-    forecast_limits_.clear();
-    retained_limits_.clear();
+    forecast_budget_.reset();
+    retained_budget_.reset();
     ServerLoads loads(membership_.get_map(), membership_.list_weights());
     for (const GroupId group : groups.settled) {
       for (const auto& replica : membership_.get_replicas(group))
@@ -159,19 +160,19 @@ class Planner {
 
   // These take time in proportion to the cluster's size, and a server that is merely down needs
   // neither.
-  const ServerLoads::Limits& get_forecast_limits(GroupId group) {
-    return get_limits(group, forecast_limits_, &SpaceMonitor::Demand::required_bytes);
+  const SpaceBudget& get_forecast_budget(GroupId group) {
+    return get_budget(group, forecast_budget_, &SpaceMonitor::Demand::required_bytes);
   }
-  const ServerLoads::Limits& get_retained_limits(GroupId group) {
-    return get_limits(group, retained_limits_, &SpaceMonitor::Demand::retained_bytes);
+  const SpaceBudget& get_retained_budget(GroupId group) {
+    return get_budget(group, retained_budget_, &SpaceMonitor::Demand::retained_bytes);
   }
-  const ServerLoads::Limits& get_limits(GroupId group, ServerLoads::Limits& limits,
-                                        double SpaceMonitor::Demand::* demand) const {
-    if (limits.empty()) {
-      limits = monitor_.get_space().list_max_group_counts(demand, membership_.get_layout(group),
-                                                          plan_.changes);
+  const SpaceBudget& get_budget(GroupId group, std::optional<SpaceBudget>& budget,
+                                double SpaceMonitor::Demand::* demand) const {
+    if (!budget) {
+      budget =
+          monitor_.get_space().make_budget(demand, membership_.get_layout(group), plan_.changes);
     }
-    return limits;
+    return *budget;
   }
 
   bool is_caught_up(GroupId group, const wire::Member& member) const {
@@ -359,7 +360,6 @@ class Planner {
   }
 
   bool add_learner(GroupId group, const Members& kept, ServerLoads& loads) {
-    const wire::GroupEntry& entry = membership_.get_group(group);
     if (is_full(group)) return false;
     const int live_count = count_live_copies(group);
     const bool blocks_commit = live_count == 1 && can_unblock_commits_;
@@ -371,18 +371,21 @@ class Planner {
     const Members holders = blocks_commit ? list_live_members(group) : kept;
     std::vector<ServerId> peers;
     for (const wire::Member* member : holders) peers.push_back(ServerId(member->server()));
-    const auto choose_server = [&](const ServerLoads::Limits& limits) {
-      return loads.choose_server(entry, peers, limits);
+    const auto choose_server = [&](const SpaceBudget& budget) {
+      return loads.choose_server(group, peers, budget);
     };
     // A missing copy of committed data outranks a checkpoint that is only forecast. A group with
     // one live copy stops all checkpoints, so it takes any space.
-    auto server = choose_server(get_forecast_limits(group));
-    if (!server && live_count < kReplicaCount) server = choose_server(get_retained_limits(group));
+    auto server = choose_server(get_forecast_budget(group));
+    if (!server && live_count < kReplicaCount) server = choose_server(get_retained_budget(group));
     if (!server && live_count == 1) server = choose_server({});
     if (!server || !can_join_group(*server)) return false;
     context_.increment_metric(blocks_commit ? "urgent_learners_total" : "rebuild_learners_total");
     urgent_learner_count_ += blocks_commit;
     loads.add_replicas(*server, 1);
+    for (auto* budget : {&forecast_budget_, &retained_budget_}) {
+      if (*budget) (*budget)->reserve_replica(group, *server);
+    }
     auto& addition = *plan_.changes.add_additions();
     addition.set_group(group.value);
     addition.set_server(server->value);
@@ -478,22 +481,26 @@ class Planner {
 
   // A group's only lagging member may move, and goes first: after the change to a smaller drive,
   // its server has no room to catch up. Other members wait until the group has none.
+  // They follow in a hashed order, since small containers use the lowest groups.
   std::vector<ServerLoads::Replica> list_movable_replicas(
       const std::vector<GroupId>& groups) const {
-    IdVector<GroupId, MemberMask> lagging_members(membership_.get_group_count());
-    for (const GroupId group : groups)
-      lagging_members[group] = monitor_.find_lagging_members(group);
-    std::vector<ServerLoads::Replica> replicas;
-    for (const size_t lagging_count : {1, 0}) {
-      for (const GroupId group : groups) {
-        if (lagging_members[group].count() != lagging_count) continue;
-        const auto& members = membership_.get_group(group).members();
-        for (int index = 0; index < members.size(); ++index) {
-          if (lagging_count == 1 && !lagging_members[group][index]) continue;
-          replicas.push_back({group, ServerId(members[index].server())});
-        }
+    std::vector<std::tuple<bool /*is_complete*/, uint64_t /*hash*/, GroupId, ServerId>> keys;
+    for (const GroupId group : groups) {
+      const MemberMask lagging_members = monitor_.find_lagging_members(group);
+      if (lagging_members.count() > 1) continue;
+      const auto& members = membership_.get_group(group).members();
+      for (int index = 0; index < members.size(); ++index) {
+        if (lagging_members.any() && !lagging_members[index]) continue;
+        const uint32_t server = members[index].server();
+        keys.emplace_back(lagging_members.none(),
+                          compute_hash64("move", uint64_t{group.value} << 32 | server), group,
+                          ServerId(server));
       }
     }
+    std::ranges::sort(keys);
+    std::vector<ServerLoads::Replica> replicas;
+    replicas.reserve(keys.size());
+    for (const auto& [is_complete, hash, group, server] : keys) replicas.push_back({group, server});
     return replicas;
   }
 
@@ -509,9 +516,9 @@ class Planner {
       }
     }
     const std::vector<ServerLoads::Replica> replicas = list_movable_replicas(groups);
-    const ServerLoads::Limits& limits = get_forecast_limits(groups.front());
-    std::vector<ServerLoads::Move> moves = loads.plan_direct_moves(replicas, groups.size(), limits);
-    if (moves.empty()) moves = loads.plan_moves(replicas, limits);
+    const SpaceBudget& budget = get_forecast_budget(groups.front());
+    std::vector<ServerLoads::Move> moves = loads.plan_direct_moves(replicas, groups.size(), budget);
+    if (moves.empty()) moves = loads.plan_moves(replicas, budget);
     for (const ServerLoads::Move& move : moves) {
       if (is_plan_full()) return;
       const Server& target = servers_[move.target];
@@ -533,8 +540,8 @@ class Planner {
   const uint64_t recorded_map_version_;
   IdVector<ServerId, Server> servers_;
   // These two are for the layout that is being planned.
-  ServerLoads::Limits forecast_limits_;  // Group counts that leave room for the next checkpoint.
-  ServerLoads::Limits retained_limits_;  // Group counts at which the retained epochs fit.
+  std::optional<SpaceBudget> forecast_budget_;  // It leaves room for the next checkpoint.
+  std::optional<SpaceBudget> retained_budget_;  // It counts only the retained epochs.
   bool has_missing_server_ = false;
   size_t urgent_learner_count_ = 0;
   size_t witnessed_container_count_ = 0;

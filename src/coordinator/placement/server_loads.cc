@@ -69,9 +69,9 @@ void ServerLoads::add_replicas(ServerId server, int count) {
   if (is_candidate) add_candidate(server);
 }
 
-std::optional<ServerId> ServerLoads::choose_server(const wire::GroupEntry& group,
-                                                   std::span<const ServerId> peers,
-                                                   const Limits& limits, double load_limit) const {
+std::optional<ServerId> ServerLoads::choose_server(GroupId group, std::span<const ServerId> peers,
+                                                   const SpaceBudget& budget,
+                                                   double load_limit) const {
   const auto get_domain = [this](ServerId server) { return domains_[server]; };
   Key bound{load_limit, 0, ServerId(0)};  // Then the key of `chosen`.
   std::optional<ServerId> chosen;
@@ -83,8 +83,8 @@ std::optional<ServerId> ServerLoads::choose_server(const wire::GroupEntry& group
       if (key >= bound) break;
       if (!final_loads_.empty() && std::get<double>(key) > final_loads_[domain]) break;
       const ServerId server = std::get<ServerId>(key);
-      if (!limits.empty() && replica_counts_[server] >= limits[server]) continue;
-      if (find_member(group, server)) continue;
+      if (!budget.has_room(group, server) || find_member(map_.groups(group.value), server))
+        continue;
       bound = key;
       chosen = server;
     }
@@ -99,7 +99,7 @@ bool ServerLoads::is_balanced() const {
 }
 
 std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::span<const Replica> replicas,
-                                                       const Limits& limits) {
+                                                       SpaceBudget budget) {
   std::vector<Move> moves;
   if (is_balanced()) return moves;
   IdVector<ServerId, std::vector<GroupId>> untried_groups(replica_counts_.size());
@@ -119,12 +119,13 @@ std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::span<const Replica> 
          groups.pop_back()) {
       const GroupId group = groups.back();
       const auto target =
-          has_moved[group.value] ? std::nullopt : choose_target(group, source, limits);
+          has_moved[group.value] ? std::nullopt : choose_target(group, source, budget);
       if (!target) continue;
       has_moved[group.value] = true;
       moves.push_back({group, source, *target});
       add_replicas(source, -1);
       add_replicas(*target, 1);
+      budget.reserve_replica(group, *target);
       sources.push(get_key(source, 0));
       break;
     }
@@ -134,9 +135,9 @@ std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::span<const Replica> 
 
 std::vector<ServerLoads::Move> ServerLoads::plan_direct_moves(std::span<const Replica> replicas,
                                                               uint32_t group_count,
-                                                              const Limits& limits) {
+                                                              SpaceBudget budget) {
   final_loads_ = compute_final_loads(group_count);
-  std::vector<Move> moves = plan_moves(replicas, limits);
+  std::vector<Move> moves = plan_moves(replicas, std::move(budget));
   final_loads_.clear();
   return moves;
 }
@@ -168,13 +169,13 @@ std::vector<double> ServerLoads::compute_final_loads(uint32_t group_count) const
 }
 
 std::optional<ServerId> ServerLoads::choose_target(GroupId id, ServerId source,
-                                                   const Limits& limits) const {
+                                                   const SpaceBudget& budget) const {
   const wire::GroupEntry& group = map_.groups(id.value);
   std::vector<ServerId> peers;
   for (const wire::Member& peer : group.members()) {
     if (peer.server() != source.value) peers.push_back(ServerId(peer.server()));
   }
-  return choose_server(group, peers, limits, get_load(source));
+  return choose_server(id, peers, budget, get_load(source));
 }
 
 void balance_map(const IdVector<ServerId, double>& weights, wire::ClusterMap& map) {
@@ -209,10 +210,11 @@ GroupPlacer::GroupPlacer(const wire::ClusterMap& map, IdVector<ServerId, double>
 
 Status GroupPlacer::place_next_groups(uint32_t max_count) {
   for (uint32_t count = 0; count < max_count && !is_finished(); ++count) {
+    const GroupId id(placed_.groups_size());
     wire::GroupEntry& group = *placed_.add_groups();
     std::vector<ServerId> peers;
     while (group.members_size() < layout_.get_member_count()) {
-      const auto server = loads_.choose_server(group, peers);
+      const auto server = loads_.choose_server(id, peers);
       if (!server) {
         return make_error(ErrorCode::kInvalidArgument,
                           "the servers span {} failure domains, and {} are required", peers.size(),

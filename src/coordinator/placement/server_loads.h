@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/id_vector.h"
+#include "coordinator/leader/space_budget.h"
 #include "epochstore/status.h"
 #include "protocol/failure_domains.h"
 #include "protocol/group_layout.h"
@@ -20,9 +21,6 @@ namespace epochstore::coordinator {
 // break by a hash that changes with the count, which spreads each server's peers over the cluster.
 class ServerLoads {
  public:
-  // The highest replica count of each server. Empty: no server has a limit.
-  using Limits = IdVector<ServerId, int>;
-
   struct Replica {
     GroupId group;
     ServerId server;
@@ -39,21 +37,21 @@ class ServerLoads {
   void add_candidate(ServerId server);
   void add_replicas(ServerId server, int count);
   // Returns the candidate with the lowest load after one more replica, among those that are not in
-  // `group`, share no failure domain with `peers`, are below their `limits`, and stay below
+  // `group`, share no failure domain with `peers`, have room in `budget`, and stay below
   // `load_limit`.
-  std::optional<ServerId> choose_server(const wire::GroupEntry& group,
-                                        std::span<const ServerId> peers, const Limits& limits = {},
+  std::optional<ServerId> choose_server(GroupId group, std::span<const ServerId> peers,
+                                        const SpaceBudget& budget = {},
                                         double load_limit = HUGE_VAL) const;
   // Whether no move could lower the highest load of a candidate. With equal weights, their replica
   // counts then differ by one at most.
   bool is_balanced() const;
   // Plans moves of `replicas`, at most one per group and earlier ones first, and counts them. Each
   // leaves its target with a lower load than its source had, so repeated plans end.
-  std::vector<Move> plan_moves(std::span<const Replica> replicas, const Limits& limits = {});
+  std::vector<Move> plan_moves(std::span<const Replica> replicas, SpaceBudget budget = {});
   // Plans only those moves that take a replica from a server above its final share of the
   // `group_count` groups to one below it. Any balance needs as many, so they waste no transfer.
   std::vector<Move> plan_direct_moves(std::span<const Replica> replicas, uint32_t group_count,
-                                      const Limits& limits);
+                                      SpaceBudget budget);
 
  private:
   using Key = std::tuple<double /*load*/, uint64_t /*hash*/, ServerId>;
@@ -66,7 +64,8 @@ class ServerLoads {
   double get_min_next_load() const;
   // By domain: the load of its candidates in a perfect balance.
   std::vector<double> compute_final_loads(uint32_t group_count) const;
-  std::optional<ServerId> choose_target(GroupId group, ServerId source, const Limits& limits) const;
+  std::optional<ServerId> choose_target(GroupId group, ServerId source,
+                                        const SpaceBudget& budget) const;
 
   const wire::ClusterMap& map_;
   const ServerDomains domains_;
