@@ -29,6 +29,7 @@ class TestServer {
   bool can_repair = true;
   bool is_full = false;
   bool installs_late = false;  // Reports durable_through one heartbeat late.
+  bool reports_container = true;
   uint64_t max_reported_map_version = std::numeric_limits<uint64_t>::max();
   uint64_t capacity_bytes = 0;        // Each retained epoch takes 1,000 bytes per group.
   bool has_small_old_epochs = false;  // All but the newest take one byte instead.
@@ -215,6 +216,8 @@ class TestServer {
     report.set_capacity_bytes(capacity_bytes);
     report.set_available_bytes(capacity_bytes);
     if (capacity_bytes != 0) report_space(progress);
+    if (!reports_container) report.clear_containers();
+    report.set_unix_ms(node_.get_unix_milliseconds());
     if (is_heartbeat) {
       leader_->call(std::move(message), [](const Response&) {});
     } else {

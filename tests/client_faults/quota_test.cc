@@ -53,7 +53,7 @@ TEST_F(ClientFaultsTest, QueuedEpochRequestsAnAnalysisAfterThePublication) {
   EXPECT_THAT(requested_epochs, testing::ElementsAre(2, 3));
 }
 
-TEST_F(ClientFaultsTest, KnownIssueConsecutiveCommitsKeepTheQuotaOnManyServers) {
+TEST_F(ClientFaultsTest, ConsecutiveCommitsKeepTheQuotaOnManyServers) {
   start_cluster(400, 5min, 400);
   call_leader("update_container <container: 1 settings <quota_bytes: 150000>>");
   int commit_count = 0;
@@ -67,7 +67,7 @@ TEST_F(ClientFaultsTest, KnownIssueConsecutiveCommitsKeepTheQuotaOnManyServers) 
     ASSERT_TRUE(run(writer->write(*array, selection, {bytes.data(), bytes.size()})).is_ok());
     if (run(writer->commit()).is_ok()) ++commit_count;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(commit_count, 1), "commit_count");
+  EXPECT_EQ(commit_count, 1);
 }
 
 class ReadOnlyPinTest : public ClientFaultsTest {
@@ -103,6 +103,28 @@ class ReadOnlyPinTest : public ClientFaultsTest {
 
 TEST_F(ReadOnlyPinTest, OverwrittenKeysUseNoQuota) {
   expect_pin_uses_no_quota([this](RankWriter& writer, EpochNumber) { put_keys(writer, "value"); });
+}
+
+// See journal/bugs/pins/read-only-pin-hides-named-data.md.
+TEST_F(ReadOnlyPinTest, KnownIssueDataThatAnOlderNamedSnapshotSharesUsesQuota) {
+  start_cluster(3);
+  call_leader("update_container <container: 1 settings <retain_count: 1>>");
+  const auto commit_keys = [&](EpochNumber epoch, bool has_keys) {
+    const auto writer = open_epoch(epoch);
+    if (has_keys) put_keys(*writer, std::to_string(epoch));
+    EXPECT_TRUE(run(writer->commit()).is_ok());
+    simulation_.run_for(1min);
+    return run(container_->get_quota())->used_bytes;
+  };
+  const uint64_t epoch_bytes = commit_keys(1, /*has_keys=*/true);
+  call_leader("create_named_snapshot <container: 1 name: 'paper'>");
+  commit_keys(2, /*has_keys=*/false);
+  ClientCore reader(simulation_.add_node("reader", {Access::kReadOnly, ContainerId(1), 1}),
+                    cluster_, {});
+  const auto snapshot = run(run(reader.open_container("test"))->acquire_snapshot({}));
+  ASSERT_TRUE(snapshot.is_ok());
+  const uint64_t used_bytes = commit_keys(3, /*has_keys=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(used_bytes, epoch_bytes * 7 / 4), "used_bytes");
 }
 
 TEST_F(ReadOnlyPinTest, SmallChunksUseNoQuota) {

@@ -6,6 +6,18 @@
 #include "protocol/data/catalog.h"
 
 namespace epochstore::coordinator {
+namespace {
+
+std::vector<std::pair<GroupId, EpochNumber>> list_writes(const Container& container,
+                                                         EpochNumber min_epoch) {
+  std::vector<std::pair<GroupId, EpochNumber>> writes;
+  for (const GroupHistories::Entry& entry : container.get_histories().get_entries()) {
+    if (entry.last_written >= min_epoch) writes.emplace_back(entry.group, entry.last_written);
+  }
+  return writes;
+}
+
+}  // namespace
 
 void QuotaMonitor::record_heartbeat(const Principal& principal,
                                     const wire::HeartbeatRequest& heartbeat) {
@@ -25,8 +37,45 @@ void QuotaMonitor::record_heartbeat(const Principal& principal,
 }
 
 void QuotaMonitor::record_certified_bytes(EpochId id, uint64_t byte_count) {
-  if (context_.state.get_containers().at(id.container).get_settings().quota_bytes() == 0) return;
-  watches_[id].certified_bytes = static_cast<double>(byte_count);
+  const Container& container = context_.state.get_containers().at(id.container);
+  if (container.get_settings().quota_bytes() == 0) return;
+  watches_[id].certified_bytes = static_cast<double>(
+      std::max(byte_count, context_.state.find_open_epoch(id)->get_added_bytes()));
+  if (const auto [entry, is_new] = unreported_usage_.try_emplace(id.container); is_new) {
+    entry->second.inherited_writes = list_writes(container, /*min_epoch=*/1);
+    entry->second.deadline = context_.get_time() + context_.timeouts.server_failover;
+  }
+  erase_reported_writes(id.container);
+}
+
+void QuotaMonitor::record_commit(EpochId id) {
+  UnreportedUsage* usage = find_or_null(unreported_usage_, id.container);
+  const Container* container = find_or_null(context_.state.get_containers(), id.container);
+  if (!usage || !container) return;
+  const Watch* watch = find_or_null(watches_, id);
+  if (!watch || watch->certified_bytes == 0) return;
+  usage->commits.emplace_back(watch->certified_bytes, list_writes(*container, id.epoch));
+}
+
+void QuotaMonitor::erase_reported_writes(uint64_t container) {
+  UnreportedUsage* usage = find_or_null(unreported_usage_, container);
+  if (!usage) return;
+  const auto erase_reported = [&](Writes& writes) {
+    while (!writes.empty() && monitor_.find_epoch_with_copies(container, writes.back().first, 1) >=
+                                  writes.back().second) {
+      writes.pop_back();
+    }
+  };
+  if (context_.get_time() >= usage->deadline) usage->inherited_writes.clear();
+  erase_reported(usage->inherited_writes);
+  if (usage->inherited_writes.empty()) usage->inherited_writes.shrink_to_fit();
+  for (auto& [byte_count, writes] : usage->commits) erase_reported(writes);
+  std::erase_if(usage->commits, [](const auto& commit) { return commit.second.empty(); });
+}
+
+bool QuotaMonitor::has_unreported_writes(uint64_t container) const {
+  const UnreportedUsage* usage = find_or_null(unreported_usage_, container);
+  return usage && !(usage->commits.empty() && usage->inherited_writes.empty());
 }
 
 // All sums are lower bounds. The first is exact once all ranks have finished, if they report
@@ -46,10 +95,17 @@ std::optional<std::string> QuotaMonitor::describe_excess(EpochId id) const {
   // The commit of a lower epoch can still free space.
   const bool is_next = id.epoch == container.get_open_epochs().begin()->first;
   if (!is_next && available_bytes >= 0) return std::nullopt;
-  const uint64_t used_bytes = space_.estimate_used_bytes(id.container);
-  if (static_cast<double>(used_bytes) <= available_bytes) return std::nullopt;
+  auto used_bytes = static_cast<double>(space_.estimate_used_bytes(id.container));
+  const UnreportedUsage* usage = find_or_null(unreported_usage_, id.container);
+  if (usage) {
+    for (const auto& [byte_count, writes] : usage->commits) used_bytes += byte_count;
+  }
+  if (used_bytes <= available_bytes) {
+    if (!usage || usage->inherited_writes.empty()) return std::nullopt;
+    return "waits for the servers to report used_bytes";
+  }
   return fmt::format(
-      "quota_exceeded: container {} has quota_bytes {} and used_bytes {}, and epoch {} adds "
+      "quota_exceeded: container {} has quota_bytes {} and used_bytes {:.0f}, and epoch {} adds "
       "{}{:.0f} bytes; delete objects or snapshots, lower the retention, or raise the quota with "
       "`epochstore container set`",
       quote_text(container.get_name()), quota_bytes, used_bytes, id.epoch,
@@ -62,9 +118,14 @@ void QuotaMonitor::handle_tick() {
            context_.state.get_containers().at(entry.first.container).get_settings().quota_bytes() ==
                0;
   });
+  std::erase_if(unreported_usage_, [this](const auto& entry) {
+    const Container* container = find_or_null(context_.state.get_containers(), entry.first);
+    return !container || container->get_settings().quota_bytes() == 0;
+  });
   round_robin_.visit_entries(context_.state.get_containers(), [&](uint64_t /*id*/,
                                                                   const Container& container) {
     if (container.get_settings().quota_bytes() == 0) return size_t{0};
+    erase_reported_writes(container.get_id());
     for (const auto& [number, epoch] : container.get_open_epochs()) check_epoch(container, number);
     return container.get_open_epochs().empty() ? 0 : container.get_histories().get_entry_count();
   });
@@ -79,6 +140,7 @@ bool QuotaMonitor::is_awaiting_analysis(const Container& container) const {
 
 // The analysis that the epoch waits for has to follow each release.
 void QuotaMonitor::handle_changes(const Changes& changes) {
+  for (const AppliedCommit& commit : changes.commits) record_commit(commit.id);
   for (const auto* ids : {&changes.containers, &changes.trimmed_containers}) {
     for (const uint64_t id : *ids) {
       const Container* container = find_or_null(context_.state.get_containers(), id);
@@ -99,7 +161,8 @@ void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch) {
   }
   const wire::ContainerSettings& settings = container.get_settings();
   const bool fits_alone = get_added_bytes(id) <= static_cast<double>(settings.quota_bytes());
-  const bool is_usage_stale = container.has_unpublished_commit() || !space_.is_analyzed(container);
+  const bool is_usage_stale = container.has_unpublished_commit() ||
+                              has_unreported_writes(id.container) || !space_.is_analyzed(container);
   const Duration timeout = std::max<Duration>(
       std::chrono::milliseconds(settings.stall_timeout_ms()), context_.timeouts.server_failover);
   const bool may_still_fit = fits_alone && now - *watch.excess_start_time < timeout &&

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "coordinator/leader/round_robin.h"
 #include "coordinator/leader/server_monitor.h"
@@ -17,11 +18,12 @@ namespace epochstore::coordinator {
 //
 // Overwritten and deleted data counts as used until the servers have analyzed it, and until the
 // epoch that hides it is published and has any deferred copies. So an epoch that would fit an empty
-// container first waits for both, for at most stall_timeout.
+// container first waits for both, for at most stall_timeout. A commit counts with its added bytes
+// until its groups have reported it.
 class QuotaMonitor {
  public:
   QuotaMonitor(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions)
-      : context_(context), space_(monitor.get_space()), sessions_(sessions) {}
+      : context_(context), monitor_(monitor), space_(monitor.get_space()), sessions_(sessions) {}
 
   void record_heartbeat(const Principal& principal, const wire::HeartbeatRequest& heartbeat);
   // The servers' count of the epoch's size, which does not depend on the ranks' reports.
@@ -36,19 +38,34 @@ class QuotaMonitor {
  private:
   struct Watch {
     std::map<uint64_t, uint64_t> added_bytes_by_client;
-    double added_bytes = 0;  // Their sum.
-    double certified_bytes = 0;
+    double added_bytes = 0;      // Their sum.
+    double certified_bytes = 0;  // At least the ranks' own sum.
     std::optional<Duration> excess_start_time;
     bool is_abort_proposed = false;
   };
 
+  using Writes = std::vector<std::pair<GroupId, EpochNumber>>;
+  // The part of a container's data that the servers' reports do not yet include.
+  struct UnreportedUsage {
+    std::vector<std::pair<double /*added bytes*/, Writes>> commits;
+    // Those of an earlier leader, or before the quota. Their size is unknown, so epochs wait for
+    // them until `deadline`.
+    Writes inherited_writes;
+    Duration deadline{};
+  };
+
   double get_added_bytes(EpochId id) const;
+  void record_commit(EpochId id);
+  void erase_reported_writes(uint64_t container);
+  bool has_unreported_writes(uint64_t container) const;
   void check_epoch(const Container& container, EpochNumber epoch);
 
   LeaderContext& context_;
+  const ServerMonitor& monitor_;
   const SpaceMonitor& space_;
   ServerSessions& sessions_;
   std::map<EpochId, Watch> watches_;
+  std::map<uint64_t, UnreportedUsage> unreported_usage_;  // Of containers with a quota.
   RoundRobin round_robin_;
 };
 

@@ -43,6 +43,10 @@ class QuotaMonitorTest : public ClusterTest {
     return get_epoch(epoch, true).state() == wire::EpochInfo::COMMITTED;
   }
 
+  void set_reporting(bool is_reporting) {
+    for (const auto& server : servers_) server->reports_container = is_reporting;
+  }
+
   static wire::Message make_heartbeat(uint32_t rank, uint64_t added_bytes) {
     return parse_text("heartbeat <client_id: {} epochs <container: 1 epoch: 1 added_bytes: {}>>",
                       200 + rank, added_bytes);
@@ -61,6 +65,28 @@ TEST_F(QuotaMonitorTest, CommitsUpToTheQuota) {
   EXPECT_EQ(sum_metric("quota_aborts_total"), 2);
   set_quota(0);
   EXPECT_TRUE(try_commit(4, UINT64_MAX));
+}
+
+TEST_F(QuotaMonitorTest, CommitCountsUntilTheServersReportIt) {
+  set_reporting(false);
+  EXPECT_TRUE(try_commit(1, 200));
+  EXPECT_TRUE(try_commit(2, 200));
+  finish_epoch(3, 200);
+  simulation_.run_for(10s);
+  EXPECT_THAT(get_epoch(3).detail(), HasSubstr("used_bytes 1000"));
+  // The two epochs have only overwritten data.
+  set_reporting(true);
+  EXPECT_EQ(get_epoch(3, true).state(), wire::EpochInfo::COMMITTED);
+}
+
+TEST_F(QuotaMonitorTest, NewLeaderWaitsForTheReportsOfEarlierCommits) {
+  EXPECT_TRUE(try_commit(1, 400));
+  set_reporting(false);
+  stop_coordinator(find_leader());
+  finish_epoch(2, 401);
+  simulation_.run_for(1s);
+  set_reporting(true);
+  EXPECT_EQ(get_epoch(2, true).state(), wire::EpochInfo::ABORTED);
 }
 
 TEST_F(QuotaMonitorTest, CommitsDeletionsAboveTheQuota) {
