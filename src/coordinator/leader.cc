@@ -425,8 +425,7 @@ void Leader::handle_tick() {
                         monitor_.get_silence_of_all_servers() > context_.timeouts.isolation ||
                         is_waiting_for_gateway);
   // Any entry expires the credential.
-  if (context_.runtime.get_unix_milliseconds() >=
-      context_.state.get_next_credential_expiry_unix_ms()) {
+  if (context_.state.needs_expiry_update(context_.runtime.get_unix_milliseconds())) {
     context_.proposer.replicate_uptime();
   }
   verifier_.handle_tick();

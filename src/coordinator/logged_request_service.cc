@@ -117,6 +117,11 @@ void LoggedRequestService::propose_admitted_request(const Requester& requester,
   Result<ResponsePlan> plan = prepare_command(requester.principal, request);
   if (!plan.is_ok()) return context_.connections.send_response(requester, plan.status());
   const Container* container = find_or_null(context_.state.get_containers(), id);
+  if (!plan.is_ok()) {
+    context_.audit.record_denial(requester.principal, type, container ? container->get_name() : "",
+                                 plan.status());
+    return context_.connections.send_response(requester, plan.status());
+  }
   if (plan->selects_newest_epoch && container &&
       !components_.publisher.may_hide_commits(*container)) {
     return components_.publisher.defer_request(id, requester);
@@ -199,22 +204,27 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command
                                         request.message().set_maintenance()));
       request.set_maintenance_version(context_.state.get_maintenance().get_version());
       return ResponsePlan{};
+    case Message::kLockNamedSnapshot:
+      components_.monitor.get_clocks().extend_lock(
+          *request.mutable_message()->mutable_lock_named_snapshot());
+      [[fallthrough]];
     case Message::kAddLayout:
     case Message::kCreateContainer:
     case Message::kFinalizeUpgrade:
-    case Message::kLockNamedSnapshot:
     case Message::kReplaceOriginal:
     case Message::kIssueCredential:
     case Message::kRenewCredential:
     case Message::kRevokeCredential:
       return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kNone};
+    // These three free space, so they must not depend on drives that can write.
+    case Message::kDeleteNamedSnapshot:
+    case Message::kDeleteContainer:
+      RETURN_IF_ERROR(components_.monitor.get_clocks().check_deletion(request.message()));
+      [[fallthrough]];
+    case Message::kUnlockNamedSnapshot:
     // An operator may need a new server to retire the witnesses that are lost.
     case Message::kAddServer:
     case Message::kSetPlacement:
-    // These free space, so they must not depend on drives that can write.
-    case Message::kUnlockNamedSnapshot:
-    case Message::kDeleteNamedSnapshot:
-    case Message::kDeleteContainer:
       return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kRecoveryQuorum};
     default:
       return ResponsePlan{};

@@ -243,8 +243,11 @@ Status ClusterState::check_request(const Principal& principal, const wire::Messa
   if (check.credential) {
     const uint64_t expiry_unix_ms = check.credential->expiry_unix_ms();
     if (expiry_unix_ms != 0 && unix_ms >= expiry_unix_ms) return check.make_denial("has expired");
+  } else if (id < next_credential_) {
+    if (principal.container.value == 0 || !is_deleted(principal.container))
+      return check.make_denial("has ended");
+    return make_error(ErrorCode::kNotFound, "container {} was deleted", principal.container);
   } else if (principal.container.value == 0 && principal.access != Access::kMonitor) {
-    if (id < next_credential_) return check.make_denial("has no container left");
     return make_error(ErrorCode::kUnavailable, "server {} does not know credential {} yet", self_,
                       id);
   }

@@ -287,6 +287,8 @@ void LeaderSession::send_report(bool is_tick) {
     sent_counters_ = get_counters(report);
   }
   if (report.is_heartbeat()) heartbeat_time_ = now;
+  if (report.is_heartbeat() || is_first)
+    report.set_unix_ms(context_.runtime.get_unix_milliseconds());
   if (get_window_bytes() == 0 && !std::exchange(is_awaiting_window_, true)) {
     context_.increment_metric("full_report_windows_total");
     leader_.call(std::move(message), [this](const Response& /*response*/) {

@@ -57,6 +57,18 @@ TEST_F(RequestRouterTest, RevocationAppliesToOpenConnections) {
   EXPECT_EQ(read_key(), "<permission_denied>");
 }
 
+TEST_F(RequestRouterTest, IssuedCredentialWithoutARecordHasEnded) {
+  commit_put(1, "key", "value");
+  coordinator.state.set_next_credential(6);
+  publish_state();
+  const auto read_key = [&](uint64_t credential_id) {
+    const auto holder = connect_client(0, {Access::kReadOnly, kContainer, credential_id});
+    return describe_value(simulation.run_task(start_call(*holder, make_get(1, "key"))));
+  };
+  EXPECT_EQ(read_key(5), "<permission_denied>");
+  EXPECT_EQ(read_key(6), "value");  // Its directive may be in transit.
+}
+
 TEST_F(RequestRouterTest, OperatorRevokesACredentialAtAServerWithoutALeader) {
   commit_put(1, "key", "value");
   simulation.isolate_node(coordinator_node);

@@ -19,7 +19,8 @@ Names unite_names(Names first, const Names& second) {
 
 // These repeat docs/guides/security.md, independently of the product's table. Any other request
 // needs the cluster key.
-const Names kUnscopedRequests = {"ping", "get_cluster_map", "get_log_position", "list_containers"};
+const Names kUnscopedRequests = {"ping", "get_cluster_map", "get_log_position",
+                                 "list_container_details", "list_containers"};
 const Names kCommonRequests =
     unite_names(kUnscopedRequests, {"get_container", "get_epoch", "list_epochs", "list_pins"});
 const Names kMonitorRequests =
@@ -148,13 +149,13 @@ TEST_F(CredentialTest, RevokedCredential) {
   ASSERT_TRUE(call_leader(parse_text("revoke_credential <credential: {}>", principal.credential_id))
                   .is_ok());
   simulation.run_for(2s);
-  expect_permitted_requests(principal, {"ping"});
+  expect_permitted_requests(principal, {"ping", "prune_pins", "release_pin"});
 }
 
 TEST_F(CredentialTest, ExpiredCredential) {
   const Principal principal = issue_credential(Access::kReadWrite, 1, /*lifetime_ms=*/1000);
   simulation.run_for(5s);
-  expect_permitted_requests(principal, {"ping"});
+  expect_permitted_requests(principal, {"ping", "prune_pins", "release_pin"});
 }
 
 }  // namespace

@@ -145,6 +145,13 @@ def test_credential_expires_on_open_connections_and_can_be_extended(directory):
         assert read_value(epochstore.connect(path).open_container("ocean")) == 1
 
 
+def test_reader_releases_its_pin_after_its_credential_has_ended(directory):
+    path = issue_credential(directory, "guest", "ocean")
+    with epochstore.connect(path).open_container("ocean").acquire_snapshot():
+        run_cli("credential", "revoke", 1)
+    assert run_cli("snapshot", "list", "ocean") == []
+
+
 def test_monitoring_credential_reads_status_and_metrics_only(directory):
     path = issue_credential(directory, "prometheus", "--access", "monitor")
     assert run_cli("cluster", "status", "--check", "--config", path)["healthy"]

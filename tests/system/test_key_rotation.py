@@ -69,8 +69,11 @@ def test_jobs_continue_and_the_previous_key_is_refused(
         run_operator_command("credential", "issue", "with-credential", *issue_options)
         for path in [config_path, config_path.with_name("cluster.key"), credential_path]:
             shutil.copy(path, old_directory)
-        old_client = epochstore.connect(old_directory / "cluster.toml")
+        old_client = epochstore.connect(old_directory / "cluster.toml", unreachable_timeout=30)
         old_container = old_client.open_container("with-key")
+        run_operator_command("container", "create", "idle")
+        run_operator_command("put", "idle", "table", "key", "value")
+        old_table = old_client.open_container("idle").acquire_snapshot().open_key_value("table")
         jobs = [Job(config_path, "with-key"), Job(credential_path, "with-credential")]
         futures = [executor.submit(job.run_epochs) for job in jobs]
 
@@ -92,6 +95,8 @@ def test_jobs_continue_and_the_previous_key_is_refused(
             # The jobs' agents have the new secrets, and must not serve the holders of the old ones.
             with pytest.raises(epochstore.PermissionDeniedError, match="wrong key"):
                 old_container.get_committed_epoch()
+            with pytest.raises(epochstore.PermissionDeniedError, match="wrong key"):
+                old_table["key"]
             for name in ["cluster.toml", "job.toml"]:
                 with pytest.raises(epochstore.PermissionDeniedError, match="wrong key"):
                     epochstore.connect(old_directory / name)

@@ -178,6 +178,7 @@ Task<> ClusterMonitor::send_heartbeat() {
   if (handlers_.fill_heartbeat) handlers_.fill_heartbeat(*request.mutable_heartbeat());
 
   const Response response = co_await call(std::move(request), wire::Message::kHeartbeatResponse);
+  is_denied_ = response.status().code() == ErrorCode::kPermissionDenied;
   if (response.is_ok()) {
     const wire::HeartbeatResponse& heartbeat = response->message.heartbeat_response();
     suspected_servers_.clear();

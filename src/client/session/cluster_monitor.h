@@ -47,6 +47,8 @@ class ClusterMonitor {
   // a rebuild of the log has lost its layout.
   const google::protobuf::RepeatedPtrField<wire::Member>& get_members(GroupId group) const;
   bool is_suspected(ServerId server) const { return suspected_servers_.contains(server); }
+  // Whether the coordinators denied the last heartbeat.
+  bool is_denied() const { return is_denied_; }
   bool is_slow(ServerId server) const { return awaited_groups_.contains(server); }
   // The server is slow, and is the member that the leader lets `group` give up.
   bool may_skip(ServerId server, GroupId group) const;
@@ -89,6 +91,7 @@ class ClusterMonitor {
   Duration min_lease_timeout_ = Duration::max();  // Of all epochs that this client has joined.
 
   Time last_heartbeat_time_;
+  bool is_denied_ = false;
   bool is_refresh_requested_ = false;
   // An agent may hold a periodic heartbeat, so a refresh does not wait for it.
   bool is_periodic_outstanding_ = false;

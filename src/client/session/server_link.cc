@@ -31,10 +31,13 @@ void ServerLink::call(wire::Message request, BufferList payload, wire::Message::
   auto check_response = [this, expected,
                          on_response = std::move(on_response)](Response response) mutable {
     if (!is_responding()) {
-      // The coordinators have accepted this client, so a server that refuses the handshake has the
+      // If the coordinators still accept this client, a server that refuses the handshake has the
       // wrong key or version itself, and counts as down.
-      response = make_error(ErrorCode::kUnavailable, "server {}: {}", server_,
-                            response.status().message());
+      const bool is_denial = response.status().code() == ErrorCode::kPermissionDenied;
+      if (is_denial) monitor_.request_refresh();
+      response = make_error(is_denial && monitor_.is_denied() ? ErrorCode::kPermissionDenied
+                                                              : ErrorCode::kUnavailable,
+                            "server {}: {}", server_, response.status().message());
     } else if (response.is_ok() && response->message.body_case() != expected) {
       response = make_error(
           ErrorCode::kUnavailable, "server {} answered with message type {}; expected {}", server_,

@@ -194,6 +194,7 @@ void ServerMonitor::record_report(ServerId id, const wire::ServerReport& report,
     session.learner_wait = {};
   }
   space_.record_report(id, report);
+  clocks_.record_report(id, report);
   const size_t previous_slow_count = slow_server_detector_.get_slow_servers().size();
   slow_server_detector_.record_load(id, report.inbound_load(), report.transferred_bytes());
   for (const ServerId slow_server :

@@ -6,6 +6,7 @@
 #include "coordinator/leader/leader_context.h"
 #include "coordinator/leader/overload_detector.h"
 #include "coordinator/leader/replica_tracker.h"
+#include "coordinator/leader/server_clocks.h"
 #include "coordinator/leader/skip_planner.h"
 #include "coordinator/leader/slow_server_detector.h"
 #include "coordinator/leader/space_monitor.h"
@@ -122,6 +123,7 @@ class ServerMonitor {
   const SkipPlanner& get_skip_planner() const { return skip_planner_; }
   const ReplicaTracker& get_replicas() const { return replicas_; }
   const SpaceMonitor& get_space() const { return space_; }
+  const ServerClocks& get_clocks() const { return clocks_; }
   wire::ClusterStatus describe_cluster() const;
 
  private:
@@ -167,6 +169,7 @@ class ServerMonitor {
   ReplicaTracker replicas_{context_.state, context_.settings.lag_timeout,
                            [this] { return context_.get_uptime_ms(); }};
   SpaceMonitor space_{context_, [this](ServerId server) { return is_up(server); }};
+  ServerClocks clocks_{context_};
   SlowServerDetector slow_server_detector_{context_.settings.slow_server_timeout};
   SkipPlanner skip_planner_{context_, slow_server_detector_, replicas_};
   OverloadDetector overload_{context_.timeouts.overload_learner_delay};

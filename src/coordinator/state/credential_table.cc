@@ -1,6 +1,7 @@
 #include "coordinator/state/credential_table.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/error.h"
 #include "common/lookup.h"
@@ -30,7 +31,10 @@ void record_end_epochs(const CredentialTable::Containers& containers,
 
 // An epoch can commit after its writer's credential has ended, so the writer may still learn the
 // decision, or abort the epoch if it cannot finish.
-bool is_permitted_after_end(const wire::CredentialInfo& credential, const wire::Message& request) {
+// Its pins would otherwise take other users' space for good.
+bool is_permitted_after_end(const wire::CredentialInfo& credential, const wire::Message& request,
+                            bool allows_protocol_9) {
+  if (request.has_release_pin() || request.has_prune_pins()) return allows_protocol_9;
   const auto precedes_end = [&](const auto& body) {
     const int index = find_container_index(credential, body.container());
     return index < credential.end_epochs_size() && body.epoch() < credential.end_epochs(index);
@@ -38,6 +42,28 @@ bool is_permitted_after_end(const wire::CredentialInfo& credential, const wire::
   return credential.can_write() &&
          ((request.has_abort_epoch() && precedes_end(request.abort_epoch())) ||
           (request.has_get_epoch() && precedes_end(request.get_epoch())));
+}
+
+bool has_ended(const wire::CredentialInfo& credential) {
+  return credential.is_revoked() || credential.is_expired();
+}
+
+bool holds_pins(const wire::CredentialInfo& credential,
+                const CredentialTable::Containers& containers) {
+  return std::ranges::any_of(credential.containers(), [&](uint64_t id) {
+    return containers.at(id).get_retention().get_pin_table().has_pins_of(credential.id());
+  });
+}
+
+Status check_limits(size_t credential_count, size_t entry_count) {
+  if (credential_count > kMaxCredentialCount) {
+    return make_error(ErrorCode::kLimitExceeded, "the cluster has {} credentials, the limit",
+                      kMaxCredentialCount);
+  }
+  if (entry_count <= kMaxContainerEntryCount) return {};
+  return make_error(ErrorCode::kLimitExceeded,
+                    "the credentials would list {} containers in all; the limit is {}", entry_count,
+                    kMaxContainerEntryCount);
 }
 
 }  // namespace
@@ -69,18 +95,8 @@ Result<wire::CredentialInfo> CredentialTable::issue_credential(
     if (containers.contains(id)) continue;
     return make_error(ErrorCode::kNotFound, "container {} does not exist", id);
   }
-  if (credentials_.size() >= kMaxCredentialCount) {
-    return make_error(ErrorCode::kLimitExceeded, "the cluster has {} credentials, the limit",
-                      kMaxCredentialCount);
-  }
-  if (size_t entry_count = ids.size(); entry_count > 1) {
-    for (const auto& [id, other] : credentials_) entry_count += other.containers().size();
-    if (entry_count > kMaxContainerEntryCount) {
-      return make_error(ErrorCode::kLimitExceeded,
-                        "the credentials would list {} containers in all; the limit is {}",
-                        entry_count, kMaxContainerEntryCount);
-    }
-  }
+  RETURN_IF_ERROR(validate_duration("lifetime_ms", request.lifetime_ms()));
+  RETURN_IF_ERROR(make_room(ids.size(), context.allows_protocol_9(), containers));
   wire::CredentialInfo credential;
   RETURN_IF_ERROR(set_lifetime(request.lifetime_ms(), context.unix_ms, credential));
   credential.set_id(next_id_++);
@@ -93,6 +109,37 @@ Result<wire::CredentialInfo> CredentialTable::issue_credential(
   credential.set_key_id(request.key_id());
   context.changes.credentials.push_back(credential.id());
   return credentials_[credential.id()] = credential;
+}
+
+// Revoked credentials go first, and then those that expired first, since these can be renewed.
+Status CredentialTable::make_room(size_t container_count, bool allows_protocol_9,
+                                  const Containers& containers) {
+  size_t credential_count = credentials_.size() + 1;
+  size_t entry_count = container_count;
+  const bool counts_entries = container_count > 1;
+  if (counts_entries) {
+    for (const auto& [id, credential] : credentials_) entry_count += credential.containers().size();
+  }
+  Status status = check_limits(credential_count, entry_count);
+  if (status.is_ok() || !allows_protocol_9) return status;
+  std::vector<std::pair<uint64_t /*expiry_unix_ms*/, uint64_t /*id*/>> candidates;
+  for (const auto& [id, credential] : credentials_) {
+    if (has_ended(credential))
+      candidates.emplace_back(credential.is_revoked() ? 0 : credential.expiry_unix_ms(), id);
+  }
+  std::ranges::sort(candidates);
+  std::vector<uint64_t> erased_ids;
+  for (const uint64_t id : std::views::values(candidates)) {
+    const wire::CredentialInfo& credential = credentials_.at(id);
+    if (holds_pins(credential, containers)) continue;
+    erased_ids.push_back(id);
+    if (counts_entries) entry_count -= credential.containers().size();
+    status = check_limits(--credential_count, entry_count);
+    if (status.is_ok()) break;
+  }
+  RETURN_IF_ERROR(status);
+  for (const uint64_t id : erased_ids) credentials_.erase(id);
+  return {};
 }
 
 Result<wire::CredentialInfo> CredentialTable::renew_credential(
@@ -125,8 +172,12 @@ Status CredentialTable::set_lifetime(uint64_t lifetime_ms, uint64_t unix_ms,
 }
 
 void CredentialTable::note_expiry(const wire::CredentialInfo& credential) {
-  if (credential.expiry_unix_ms() == 0 || credential.is_expired()) return;
-  next_expiry_unix_ms_ = std::min(next_expiry_unix_ms_, credential.expiry_unix_ms());
+  if (credential.expiry_unix_ms() == 0) return;
+  if (credential.is_expired()) {
+    last_expiry_unix_ms_ = std::max(last_expiry_unix_ms_, credential.expiry_unix_ms());
+  } else {
+    next_expiry_unix_ms_ = std::min(next_expiry_unix_ms_, credential.expiry_unix_ms());
+  }
 }
 
 Status CredentialTable::revoke_credential(uint64_t id, const Containers& containers,
@@ -140,16 +191,20 @@ Status CredentialTable::revoke_credential(uint64_t id, const Containers& contain
   return {};
 }
 
-void CredentialTable::expire_credentials(uint64_t unix_ms, const Containers& containers,
-                                         Changes& changes) {
-  if (unix_ms < next_expiry_unix_ms_) return;
+void CredentialTable::update_expiries(uint64_t unix_ms, bool allows_protocol_9,
+                                      const Containers& containers, Changes& changes) {
+  if (!needs_expiry_update(unix_ms, allows_protocol_9)) return;
   next_expiry_unix_ms_ = UINT64_MAX;
+  last_expiry_unix_ms_ = 0;
   for (auto& [id, credential] : credentials_) {
-    if (credential.expiry_unix_ms() == 0 || credential.is_expired()) continue;
-    if (unix_ms >= credential.expiry_unix_ms()) {
+    const bool is_due = credential.expiry_unix_ms() != 0 && unix_ms >= credential.expiry_unix_ms();
+    if (is_due && !credential.is_expired()) {
       changes.expired_credentials.push_back(id);
       record_end_epochs(containers, credential);
       credential.set_is_expired(true);
+    } else if (!is_due && credential.is_expired() && allows_protocol_9) {
+      credential.clear_is_expired();
+      if (!credential.is_revoked()) credential.clear_end_epochs();
     }
     note_expiry(credential);
   }
@@ -184,23 +239,25 @@ CredentialCheck CredentialTable::make_check(const Principal& principal,
 }
 
 Status CredentialTable::check_request(const Principal& principal, const wire::Message& request,
-                                      const Containers& containers) const {
+                                      bool allows_protocol_9, const Containers& containers) const {
   const CredentialCheck check = make_check(principal, containers);
   if (principal.credential_id < min_id_) {
     return check.make_denial("was issued before the coordinators' log was rebuilt");
   }
   const wire::CredentialInfo* credential = check.credential;
-  if (credential && (credential->is_revoked() || credential->is_expired()) &&
-      !is_permitted_after_end(*credential, request)) {
+  if (credential && has_ended(*credential) &&
+      !is_permitted_after_end(*credential, request, allows_protocol_9)) {
     return check.make_denial(credential->is_revoked() ? "is revoked" : "has expired");
   }
   RETURN_IF_ERROR(check.check_permission(request));
   // Deleting a container forgets its revocations, so it must end all of its credentials.
-  if (credential || principal.access == Access::kMonitor ||
-      containers.contains(principal.container.value)) {
-    return {};
+  if (credential) return {};
+  if (principal.access == Access::kMonitor || containers.contains(principal.container.value)) {
+    return allows_protocol_9 && principal.credential_id < next_id_ ? check.make_denial("has ended")
+                                                                   : Status();
   }
-  return make_error(ErrorCode::kNotFound, "the container of credential {} was deleted",
+  return make_error(ErrorCode::kNotFound,
+                    "the container of credential {} was deleted, or the credential has ended",
                     principal.credential_id);
 }
 

@@ -45,6 +45,7 @@ class PinTable {
   bool is_unknown(uint64_t pin) const {
     return !pins_.contains(pin) && released_pins_.find_value(pin) == nullptr;
   }
+  bool has_pins_of(uint64_t credential) const { return pin_counts_.contains(credential); }
   size_t get_read_only_pin_count(EpochNumber epoch) const;
   const std::map<EpochNumber, size_t>& get_read_only_pin_counts() const {
     return read_only_pin_counts_;

@@ -114,7 +114,8 @@ std::vector<Reply> StateMachine::apply_entry(const stored::LogEntry& entry, Chan
   set_outage_ms(entry.outage_ms());
   const uint64_t previous_map_version = membership_.get_map().version();
   // Servers compare the expiry with their own clocks, so this needs no revision.
-  credentials_.expire_credentials(entry.unix_ms(), containers_, changes);
+  credentials_.update_expiries(entry.unix_ms(), allows_protocol_9(membership_.get_map()),
+                               containers_, changes);
   std::vector<Reply> replies;
   replies.reserve(entry.commands_size());
   for (const stored::Command& command : entry.commands()) {
@@ -316,7 +317,8 @@ Status StateMachine::authorize_request(const Principal& principal, const Message
                       static_cast<int>(request.body_case()));
   }
   if (principal.access == Access::kCluster) return {};
-  RETURN_IF_ERROR(credentials_.check_request(principal, request, containers_));
+  RETURN_IF_ERROR(credentials_.check_request(
+      principal, request, allows_protocol_9(membership_.get_map()), containers_));
   if (principal.access == Access::kMonitor ||
       (!traits->container && !request.has_get_container())) {
     return {};

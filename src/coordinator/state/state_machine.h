@@ -81,8 +81,9 @@ class StateMachine {
   wire::LogPosition get_position() const;
   uint64_t get_min_credential() const { return credentials_.get_min_id(); }
   uint64_t get_next_credential() const { return credentials_.get_next_id(); }
-  uint64_t get_next_credential_expiry_unix_ms() const {
-    return credentials_.get_next_expiry_unix_ms();
+  // Whether an entry with this time may change whether some credential is expired.
+  bool needs_expiry_update(uint64_t unix_ms) const {
+    return credentials_.needs_expiry_update(unix_ms, allows_protocol_9(membership_.get_map()));
   }
   uint64_t get_next_container() const { return next_container_; }
   const std::map<uint64_t, wire::CredentialInfo>& get_credentials() const {

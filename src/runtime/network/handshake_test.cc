@@ -1,6 +1,7 @@
 #include "runtime/network/handshake.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "common/version.h"
@@ -70,6 +71,28 @@ TEST_F(HandshakeTest, ProvesThePrincipalWithoutSendingTheSecret) {
   EXPECT_EQ(outcome.principal.credential_id, 9);
   EXPECT_THAT(outcome.initiator_bytes,
               ::testing::Not(HasSubstr(std::string(reader_.secret.begin(), reader_.secret.end()))));
+}
+
+// See journal/bugs/operations/credential-holder-poses-as-node.md.
+TEST_F(HandshakeTest, KnownIssueRefusesAnAcceptorWithoutTheClusterKey) {
+  Handshake initiator(Role::kInitiator, reader_);
+  const std::string initiator_greeting = initiator.take_output();
+  // A node's greeting is public.
+  Handshake node(Role::kAcceptor, cluster_);
+  std::string_view input = initiator_greeting;
+  ASSERT_TRUE(node.receive_bytes(input).is_ok());
+  std::string output = node.take_output();
+  const Secret key = compute_mac(reader_.secret, "tls" + initiator_greeting + output);
+  const auto acceptor = *TlsSession::create_server([&](std::string_view) { return key; });
+  for (int round = 0; round < 2; ++round) {
+    input = output;
+    if (!initiator.receive_bytes(input).is_ok()) break;
+    const std::string bytes = initiator.take_output();
+    input = bytes;
+    output.clear();
+    ASSERT_TRUE(acceptor->advance_handshake(input, output).is_ok());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(initiator.is_complete()), "is_complete");
 }
 
 TEST_F(HandshakeTest, RefusesASecretOfAnotherPrincipal) {
