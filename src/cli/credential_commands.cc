@@ -11,6 +11,9 @@
 namespace epochstore::cli {
 namespace {
 
+// For more container names, one listing is faster.
+constexpr size_t kMaxSeparateLookupCount = 16;
+
 struct IssueOptions {
   std::vector<std::string> containers;
   std::optional<std::string> lifetime;
@@ -81,9 +84,15 @@ Status issue_credential(Session& session, const IssueOptions& options) {
   RETURN_IF_ERROR(lifetime_ms);
   wire::Message request;
   auto& body = *request.mutable_issue_credential();
+  Result<std::vector<wire::ContainerInfo>> listed = std::vector<wire::ContainerInfo>();
+  if (options.containers.size() > kMaxSeparateLookupCount) listed = session.list_containers();
+  RETURN_IF_ERROR(listed);
   ContainerNames names;
   for (const std::string& name : options.containers) {
-    const auto container = session.get_container(name);
+    const auto entry = std::ranges::lower_bound(*listed, name, {}, &wire::ContainerInfo::name);
+    const auto container = entry != listed->end() && entry->name() == name
+                               ? Result(*entry)
+                               : session.get_container(name);
     RETURN_IF_ERROR(container);
     names[container->id()] = name;
     if (body.container() == 0) {

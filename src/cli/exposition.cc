@@ -7,6 +7,7 @@
 #include "cli/epoch_profile.h"
 #include "cli/metric_help.h"
 #include "cli/output.h"
+#include "common/lookup.h"
 
 namespace epochstore::cli {
 namespace {
@@ -149,24 +150,31 @@ void add_pin_samples(const wire::PinList& pins, const std::string& label, Exposi
   exposition.add_sample("container_held_bytes", label, held_bytes);
 }
 
-Status add_container_samples(Session& session, const wire::ContainerInfo& container,
-                             Exposition& exposition) {
-  const auto epochs = session.list_epochs(container.id());
+Result<ContainerDetails> fetch_details(Session& session, uint64_t container) {
+  auto epochs = session.list_epochs(container);
   RETURN_IF_ERROR(epochs);
-  const auto pins = session.list_pins(container.id());
+  auto pins = session.list_pins(container);
   RETURN_IF_ERROR(pins);
   wire::Message request;
-  request.mutable_get_container()->set_container(container.id());
+  request.mutable_get_container()->set_container(container);
   request.mutable_get_container()->set_include_usage(true);
   const auto usage = session.call_leader(std::move(request));
   RETURN_IF_ERROR(usage);
+  ContainerDetails details;
+  details.set_used_bytes(usage->container_info().used_bytes());
+  *details.mutable_epochs() = *std::move(epochs);
+  *details.mutable_pins() = *std::move(pins);
+  return details;
+}
+
+void add_container_samples(const wire::ContainerInfo& container, const ContainerDetails& details,
+                           Exposition& exposition) {
   const std::string label = format_label("container", container.name());
   const uint64_t quota_bytes = container.settings().quota_bytes();
   exposition.add_sample("container_quota_bytes", label,
                         quota_bytes != 0 ? static_cast<double>(quota_bytes)
                                          : std::numeric_limits<double>::infinity());
-  exposition.add_sample("container_used_bytes", label,
-                        static_cast<double>(usage->container_info().used_bytes()));
+  exposition.add_sample("container_used_bytes", label, static_cast<double>(details.used_bytes()));
   exposition.add_sample("container_committed_epoch", label,
                         static_cast<double>(container.highest_committed_epoch()));
   if (container.highest_committed_epoch() != 0) {
@@ -174,10 +182,9 @@ Status add_container_samples(Session& session, const wire::ContainerInfo& contai
                           get_age_seconds(container.commit_unix_ms()));
   }
   exposition.add_sample("container_open_epochs", label, container.open_epochs_size());
-  add_epoch_samples(*epochs, label, exposition);
-  add_total_samples(epochs->totals(), label, exposition);
-  add_pin_samples(*pins, label, exposition);
-  return {};
+  add_epoch_samples(details.epochs(), label, exposition);
+  add_total_samples(details.epochs().totals(), label, exposition);
+  add_pin_samples(details.pins(), label, exposition);
 }
 
 Status add_leader_samples(Session& session, const cluster::ClusterHealth& health,
@@ -186,10 +193,14 @@ Status add_leader_samples(Session& session, const cluster::ClusterHealth& health
   add_cluster_samples(*health.cluster_status, exposition);
   const auto containers = session.list_containers();
   RETURN_IF_ERROR(containers);
+  const auto listed_details = session.list_container_details();
+  RETURN_IF_ERROR(listed_details);
   for (const auto& container : *containers) {
-    // A container may have been deleted since it was listed.
-    Status status = add_container_samples(session, container, exposition);
-    if (!status.is_ok() && status.code() != ErrorCode::kNotFound) return status;
+    const ContainerDetails* listed = find_or_null(*listed_details, container.id());
+    const auto details = listed ? Result(*listed) : fetch_details(session, container.id());
+    if (details.status().code() == ErrorCode::kNotFound) continue;  // Deleted since it was listed.
+    RETURN_IF_ERROR(details);
+    add_container_samples(container, *details, exposition);
   }
   return {};
 }

@@ -111,6 +111,21 @@ Result<wire::PinList> Session::list_pins(uint64_t container_id) {
   }
 }
 
+Result<std::map<uint64_t, ContainerDetails>> Session::list_container_details() {
+  std::map<uint64_t, ContainerDetails> details;
+  wire::Message request;
+  wire::ListContainerDetailsRequest& body = *request.mutable_list_container_details();
+  do {
+    const auto response = call_leader(request);
+    if (response.status().code() == ErrorCode::kVersionMismatch) break;
+    RETURN_IF_ERROR(response);
+    const wire::ContainerDetailsList& page = response->container_details_list();
+    for (const ContainerDetails& entry : page.details()) details[entry.container()] = entry;
+    body.set_first_container(page.next_container());
+  } while (body.first_container() != 0);
+  return details;
+}
+
 std::filesystem::path get_own_executable() {
   std::error_code error;
   return std::filesystem::read_symlink("/proc/self/exe", error);

@@ -18,6 +18,8 @@ struct GlobalOptions {
   bool use_json = false;
 };
 
+using ContainerDetails = wire::ContainerDetailsList::Details;
+
 // One command's access to the cluster. It loads the config and connects on first use.
 class Session {
  public:
@@ -43,6 +45,9 @@ class Session {
   Status delete_container(const wire::ContainerInfo& container, bool force);
   Result<wire::EpochList> list_epochs(uint64_t container_id);
   Result<wire::PinList> list_pins(uint64_t container_id);
+  // By id. It lacks the containers that wire::ContainerDetailsList omits, and is empty with a
+  // coordinator of the previous release.
+  Result<std::map<uint64_t, ContainerDetails>> list_container_details();
 
  private:
   GlobalOptions options_;

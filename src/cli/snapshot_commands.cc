@@ -1,6 +1,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/time_text.h"
+#include "common/lookup.h"
 #include "epochstore/limits.h"
 #include "protocol/process_liveness.h"
 
@@ -67,11 +68,18 @@ Status scan_pins(Session& session, const ScanArguments& arguments,
                  const std::function<Result<bool>(uint64_t, const wire::PinInfo&)>& visit) {
   const auto containers = session.select_containers(arguments.container);
   RETURN_IF_ERROR(containers);
+  std::map<uint64_t, ContainerDetails> listed_details;
+  if (!arguments.container) {
+    auto details = session.list_container_details();
+    RETURN_IF_ERROR(details);
+    listed_details = *std::move(details);
+  }
   ListPrinter printer({"container", "epoch", "name", "pin", "host", "pid", "age_seconds",
                        "last_contact_seconds", "held_bytes", "locked_until"},
                       session.use_json());
   for (const auto& container : *containers) {
-    const auto pins = session.list_pins(container.id());
+    const ContainerDetails* listed = find_or_null(listed_details, container.id());
+    const auto pins = listed ? Result(listed->pins()) : session.list_pins(container.id());
     if (pins.status().code() == ErrorCode::kNotFound) continue;  // Deleted since it was listed.
     RETURN_IF_ERROR(pins);
     for (const auto& pin : pins->pins()) {

@@ -1,6 +1,7 @@
 #include "coordinator/query_service.h"
 
 #include <limits>
+#include <ranges>
 
 #include "common/lookup.h"
 #include "coordinator/leader/replica_problems.h"
@@ -16,6 +17,8 @@ using wire::Message;
 
 constexpr size_t kMaxHeldRequestCount = 1 << 16;  // Per connection.
 constexpr size_t kListedDecisionCount = 256;
+constexpr size_t kPageBytes = size_t{1} << 20;
+constexpr int kMaxDetailsCount = 64;  // Per page. Each visits the reports of all servers.
 constexpr uint64_t kMaxId = std::numeric_limits<uint64_t>::max();
 
 std::optional<wire::EpochInfo> describe_lost_epoch(const Container& container,
@@ -159,7 +162,7 @@ std::optional<Reply> QueryService::query_container(const Requester& requester,
       }
     }
   } else if (request.has_list_epochs()) {
-    *response.mutable_epoch_list() = list_epochs(container);
+    *response.mutable_epoch_list() = list_epochs(container, kListedDecisionCount);
   } else if (request.has_list_pins()) {
     *response.mutable_pin_list() = list_pins(requester.principal, container, request.list_pins());
   } else if (request.wait_for_epoch().epoch() > container.get_committed_epoch()) {
@@ -210,6 +213,10 @@ Reply QueryService::query_cluster(const Principal& principal, const Message& req
       }
       return response;
     }
+    case Message::kListContainerDetails:
+      *response.mutable_container_details_list() =
+          list_container_details(principal, request.list_container_details().first_container());
+      return response;
     case Message::kListCredentials: {
       wire::CredentialList& list = *response.mutable_credential_list();
       for (const auto& [id, credential] : context_.state.get_credentials()) {
@@ -276,8 +283,8 @@ wire::EpochInfo QueryService::describe_epoch(const Container& container, EpochNu
   return info;
 }
 
-wire::EpochList QueryService::list_epochs(const Container& container) const {
-  const auto decided = container.get_outcomes().list_recent_epochs(kListedDecisionCount);
+wire::EpochList QueryService::list_epochs(const Container& container, size_t decision_count) const {
+  const auto decided = container.get_outcomes().list_recent_epochs(decision_count);
   std::set<EpochNumber> epochs(decided.begin(), decided.end());
   for (const auto& [number, epoch] : container.get_open_epochs()) epochs.insert(number);
   wire::EpochList list;
@@ -286,9 +293,32 @@ wire::EpochList QueryService::list_epochs(const Container& container) const {
   return list;
 }
 
+wire::ContainerDetailsList QueryService::list_container_details(const Principal& principal,
+                                                                uint64_t first_container) const {
+  const auto& containers = context_.state.get_containers();
+  wire::ContainerDetailsList list;
+  size_t byte_count = 0;
+  for (const auto& [id, container] :
+       std::ranges::subrange(containers.lower_bound(first_container), containers.end())) {
+    if (!context_.state.covers_container(principal, id) || container.has_unpublished_commit())
+      continue;
+    if (list.details_size() == kMaxDetailsCount || byte_count >= kPageBytes) {
+      list.set_next_container(id);
+      break;
+    }
+    wire::ContainerDetailsList::Details details;
+    details.set_container(id);
+    details.set_used_bytes(monitor_.get_space().estimate_used_bytes(id));
+    *details.mutable_epochs() = list_epochs(container, /*decision_count=*/0);
+    *details.mutable_pins() = list_pins(principal, container, {});
+    byte_count += details.ByteSizeLong();
+    if (!details.pins().has_more()) *list.add_details() = std::move(details);
+  }
+  return list;
+}
+
 wire::PinList QueryService::list_pins(const Principal& principal, const Container& container,
                                       const wire::ListPinsRequest& request) const {
-  constexpr size_t kPageBytes = size_t{1} << 20;
   wire::PinList list;
   size_t byte_count = 0;
   const auto add_entry = [&](const wire::PinInfo& info) {

@@ -54,7 +54,9 @@ class QueryService {
   Reply query_cluster(const Principal& principal, const wire::Message& request);
   void hold_request(HeldRequests& held, EpochId id, const Requester& requester);
   wire::EpochInfo describe_epoch(const Container& container, EpochNumber epoch) const;
-  wire::EpochList list_epochs(const Container& container) const;
+  wire::EpochList list_epochs(const Container& container, size_t decision_count) const;
+  wire::ContainerDetailsList list_container_details(const Principal& principal,
+                                                    uint64_t first_container) const;
   wire::PinList list_pins(const Principal& principal, const Container& container,
                           const wire::ListPinsRequest& request) const;
 

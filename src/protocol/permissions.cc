@@ -59,6 +59,7 @@ std::optional<Permission> find_permission(Message::BodyCase type) {
     case Message::kGetContainer:
     case Message::kGetEpoch:
     case Message::kGetLogPosition:
+    case Message::kListContainerDetails:
     case Message::kListContainers:
     case Message::kListEpochs:
     case Message::kListPins:

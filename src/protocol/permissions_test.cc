@@ -13,6 +13,7 @@ TEST(PermissionsTest, EveryRequestTypeHasAnEntry) {
                                                  "cluster_map",
                                                  "cluster_map_delta",
                                                  "cluster_status",
+                                                 "container_details_list",
                                                  "container_info",
                                                  "container_list",
                                                  "coordinator_replacements",

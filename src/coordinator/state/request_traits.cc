@@ -22,6 +22,7 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
     case Message::kGetClusterStatus:
     case Message::kListCredentials:
     case Message::kGetClusterMap:
+    case Message::kListContainerDetails:
     case Message::kListContainers:
     case Message::kHeartbeat:
     case Message::kGetLogPosition:
