@@ -32,8 +32,8 @@ lost with any election in the 15 minutes between two checkpoints. Two false abor
 
 Release 0.9.0 inferred a relaunch from any rank's new process, which [hid the other ranks](../bugs/coordinators/restarted-rank-disables-writer-timeout.md).
 We first deleted that inference, since the manual asks for a new `run_id` per launch. **That was wrong:** within one launch, ranks may
-[connect anew for each epoch](../bugs/coordinators/new-clients-abort-epochs.md). The majority rule leaves
-[one case](../bugs/coordinators/restarted-majority-hides-paused-rank.md) to `stall_timeout`.
+[connect anew for each epoch](../bugs/coordinators/new-clients-abort-epochs.md). The majority rule does not apply to a client that is
+[still connected](../bugs/coordinators/restarted-majority-hides-paused-rank.md), and leaves [one case](../bugs/coordinators/restarted-majority-hides-killed-rank.md) to `stall_timeout`.
 
 The limits on the records apply per container. Evicting from the largest container would bound the total, but another
 container could then still cost a job its records. Runs without a takeover can now take about 6 MB of the snapshot per container.

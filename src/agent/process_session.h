@@ -21,7 +21,7 @@ struct SessionContext {
 };
 
 // The agent's side of one process's AgentConnection. Its end drops the process's unsent batches and
-// requests, and tells the coordinators nothing: the process may be alive, and sends them again.
+// requests, and aborts nothing: the process may be alive, and sends them again.
 class ProcessSession {
  public:
   // The batches that it passes to `on_batch` have `id` as the `process_id` of their epoch.
@@ -40,6 +40,7 @@ class ProcessSession {
   Status accept_batches(const wire::AgentMessage::Batches& batches, const BufferList& buffers);
   void send_batch_results();
   void relay_call(wire::AgentMessage::Call& call);
+  void report_disconnection();
   void cancel_relayed_call(uint64_t id);
   void send_call_result(uint64_t id, Response response);
   Task<> serve_call(wire::AgentMessage::Call call);
@@ -61,6 +62,7 @@ class ProcessSession {
   std::unique_ptr<Timer> result_timer_;
   Time result_time_ = runtime_.get_time();
 
+  uint64_t rank_client_id_ = 0;  // Set once it joins an epoch with several ranks.
   bool has_called_server_ = false;
   std::vector<uint32_t> bypassed_servers_;                 // As last sent.
   std::map<uint64_t, RelayClient::CallId> relayed_calls_;  // By the process's id.

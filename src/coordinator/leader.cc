@@ -209,7 +209,9 @@ void Leader::acknowledge_relayed_batches() {
 
 void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatRequest& heartbeat) {
   const auto record_heartbeat = [&](const wire::HeartbeatRequest& entry) {
-    contacts_.record_contact(requester.principal, entry.client_id());
+    if (entry.disconnected_client() != 0)
+      return contacts_.record_disconnection(requester, entry.disconnected_client());
+    contacts_.record_contact(requester, entry.client_id());
     leases_.record_heartbeat(requester.principal, entry);
     quotas_.record_heartbeat(requester.principal, entry);
     monitor_.record_heartbeat(requester.principal, entry);
@@ -392,21 +394,6 @@ void Leader::step_down(const Status& error) {
   sessions_.close_all_connections();
 }
 
-// Returns whether the writers' timeouts pause for a gateway. Each pause is repaid by as much time
-// without one, or a gateway that stalls repeatedly would stop them for good.
-bool Leader::update_gateway_pause(Duration elapsed) {
-  constexpr int kMaxConsecutivePauseCount = 2;
-  if (!context_.connections.is_relay_interrupted()) {
-    gateway_pause_time_ -= std::min(gateway_pause_time_, elapsed);
-    return false;
-  }
-  if (gateway_pause_time_ >= kMaxConsecutivePauseCount * context_.timeouts.max_relay_interruption) {
-    return false;
-  }
-  gateway_pause_time_ += elapsed;
-  return true;
-}
-
 // Only a state in which no container can commit counts, so the age rules miss no interval.
 void Leader::update_outage(uint64_t uptime_ms) {
   outage_ms_ += uptime_ms - outage_start_uptime_ms_.value_or(uptime_ms);
@@ -415,16 +402,14 @@ void Leader::update_outage(uint64_t uptime_ms) {
 }
 
 void Leader::handle_tick() {
-  const bool is_waiting_for_gateway = update_gateway_pause(context_.clock.handle_tick());
+  context_.clock.handle_tick();
   monitor_.handle_tick();
   monitor_.get_space().update_next_plans();
   prober_.handle_tick(commits_.select_awaited_servers());
   sessions_.handle_tick();
   // Until then, the writers' joins and finishes are held or refused.
   contacts_.handle_tick(!verifier_.is_log_current() ||
-                        monitor_.get_silence_of_all_servers() > context_.timeouts.isolation ||
-                        is_waiting_for_gateway);
-  // Any entry expires the credential.
+                        monitor_.get_silence_of_all_servers() > context_.timeouts.isolation);
   if (context_.state.needs_expiry_update(context_.runtime.get_unix_milliseconds())) {
     context_.proposer.replicate_uptime();
   }

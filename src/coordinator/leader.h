@@ -72,7 +72,6 @@ class Leader {
   void end_session(ServerId server);
   void handle_report(ConnectionId connection, wire::ServerReport& report);
   void record_decision(EpochId id);
-  bool update_gateway_pause(Duration elapsed);
   // See stored::LogEntry. `uptime_ms` is the current one.
   void update_outage(uint64_t uptime_ms);
   void handle_tick();
@@ -109,7 +108,6 @@ class Leader {
   size_t proposed_registration_cost_ = 0;
   std::deque<HeldRequest> held_requests_;  // Until the servers confirm the log.
   size_t held_byte_count_ = 0;
-  Duration gateway_pause_time_{};                        // Not yet repaid.
   uint64_t outage_ms_ = context_.state.get_outage_ms();  // Until the last update.
   std::optional<uint64_t> outage_start_uptime_ms_;       // Of that update, during an outage.
   std::unique_ptr<Timer> tick_timer_;

@@ -114,8 +114,7 @@ void LoggedRequestService::propose_admitted_request(const Requester& requester,
   context_.audit.record_cluster_key_use(requester.principal, message);
   stored::Command command = make_request_command(requester.principal, std::move(message));
   stored::Request& request = *command.mutable_request();
-  Result<ResponsePlan> plan = prepare_command(requester.principal, request);
-  if (!plan.is_ok()) return context_.connections.send_response(requester, plan.status());
+  Result<ResponsePlan> plan = prepare_command(requester, request);
   const Container* container = find_or_null(context_.state.get_containers(), id);
   if (!plan.is_ok()) {
     context_.audit.record_denial(requester.principal, type, container ? container->get_name() : "",
@@ -177,15 +176,15 @@ void LoggedRequestService::send_response(const Requester& requester, uint64_t co
 }
 
 Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command(
-    const Principal& principal, stored::Request& request) {
+    const Requester& requester, stored::Request& request) {
   using Message = wire::Message;
   switch (request.message().body_case()) {
     case Message::kJoinEpoch:
-      return prepare_join_epoch(principal, request);
+      return prepare_join_epoch(requester, request);
     case Message::kFinishEpoch:
       return prepare_finish_epoch(*request.mutable_message()->mutable_finish_epoch());
     case Message::kTakeOver:
-      return prepare_take_over(principal, request);
+      return prepare_take_over(requester, request);
     case Message::kAcquirePin:
       return prepare_acquire_pin(request);
     case Message::kRenewPin:
@@ -233,17 +232,17 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command
 
 // The writer's lease and its active run start with the response.
 Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_join_epoch(
-    const Principal& principal, stored::Request& request) {
+    const Requester& requester, stored::Request& request) {
   RETURN_IF_ERROR(components_.active_runs.add_verdict(*request.mutable_message()));
   const wire::JoinEpochRequest& join = request.message().join_epoch();
   if (auto deferral = components_.commits.get_deferral_planner().plan_deferral(join)) {
     *request.mutable_deferral() = *std::move(deferral);
   }
-  return ResponsePlan{.finish_response = [this, principal,
+  return ResponsePlan{.finish_response = [this, requester,
                                           id = EpochId{join.container(), join.epoch()},
                                           client =
                                               join.process().client_id()](wire::Message& message) {
-    components_.contacts.record_contact(principal, client);
+    components_.contacts.record_contact(requester, client);
     std::optional<Duration> lease_timeout;
     if (message.has_join_epoch_response()) {
       components_.profiler.record_join(id);
@@ -268,13 +267,13 @@ LoggedRequestService::ResponsePlan LoggedRequestService::prepare_finish_epoch(
 }
 
 Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_take_over(
-    const Principal& principal, stored::Request& request) {
+    const Requester& requester, stored::Request& request) {
   RETURN_IF_ERROR(components_.active_runs.add_verdict(*request.mutable_message()));
   const wire::TakeOverRequest& takeover = request.message().take_over();
   return ResponsePlan{.finish_response =
-                          [this, principal, container = takeover.container(), pin = takeover.pin(),
+                          [this, requester, container = takeover.container(), pin = takeover.pin(),
                            client = takeover.process().client_id()](const wire::Message&) {
-                            components_.contacts.record_contact(principal, client);
+                            components_.contacts.record_contact(requester, client);
                             if (pin != 0) components_.pins.record_pin(container, pin);
                           },
                       .record_fallback = WitnessTracker::Fallback::kNone};

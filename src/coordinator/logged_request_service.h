@@ -69,9 +69,9 @@ class LoggedRequestService {
                                 size_t manifest_bytes);
   // A handler adds the leader's volatile knowledge to `request`. An error refuses the request
   // without a log entry.
-  Result<ResponsePlan> prepare_command(const Principal& principal, stored::Request& request);
-  Result<ResponsePlan> prepare_join_epoch(const Principal& principal, stored::Request& request);
-  Result<ResponsePlan> prepare_take_over(const Principal& principal, stored::Request& request);
+  Result<ResponsePlan> prepare_command(const Requester& requester, stored::Request& request);
+  Result<ResponsePlan> prepare_join_epoch(const Requester& requester, stored::Request& request);
+  Result<ResponsePlan> prepare_take_over(const Requester& requester, stored::Request& request);
   ResponsePlan prepare_finish_epoch(wire::FinishEpochRequest& request);
   ResponsePlan prepare_acquire_pin(stored::Request& request);
   ResponsePlan prepare_create_named_snapshot(stored::Request& request);

@@ -107,6 +107,35 @@ TEST_F(AgentSessionTest, AHostSharesItsConnectionItsFinishesAndTheDecision) {
   EXPECT_EQ(sum_counter("client_direct_sessions_total"), 0);
 }
 
+class RestartedRankTest : public AgentSessionTest {
+ protected:
+  // A new process joins epoch 2 as rank 0 of 2. Returns the state after twice the writer_timeout.
+  wire::EpochInfo join_with_new_rank(absl::FunctionRef<void()> stop_rank_one) {
+    start_processes(2);
+    join_epoch(1, 5s);
+    EXPECT_EQ(commit_epoch().to_string(), "ok");
+    stop_rank_one();
+    start_process(2);
+    const auto writer = run(processes_[2]->container->open_epoch(
+        2, {.run_id = "run", .rank = 0, .writer_count = 2, .writer_timeout = 5s}));
+    simulation_.run_for(10s);
+    return call_leader("get_epoch <container: 1 epoch: 2>").epoch_info();
+  }
+};
+
+TEST_F(RestartedRankTest, PausedRankCostsWriterTimeout) {
+  EXPECT_THAT(join_with_new_rank([this] { processes_[1]->node.pause(); }).detail(),
+              HasSubstr("writer_timeout"));
+}
+
+TEST_F(RestartedRankTest, SuccessorOfAnExitedRankMayBeLate) {
+  const auto exit_process = [this] {
+    processes_[1]->node.crash(simulation::CrashKind::kProcess);
+    processes_[1].reset();
+  };
+  EXPECT_EQ(join_with_new_rank(exit_process).state(), wire::EpochInfo::OPEN);
+}
+
 TEST_F(AgentSessionTest, TheWorkersShareOneWriteConnectionPerServer) {
   start_processes(4);
   join_epoch(1);

@@ -6,6 +6,7 @@
 #include "common/error.h"
 #include "common/hash.h"
 #include "common/lookup.h"
+#include "common/version.h"
 
 namespace epochstore::simulation {
 namespace {
@@ -246,6 +247,7 @@ void SimulatedNetwork::accept_connection(const EndpointPointer& client, const Ho
   server->peer = client;
   server->peer_host = client->host;
   server->peer_principal = client->host->principal;
+  server->peer_principal.protocol_version = get_formats().protocol_version;
   client->peer = server;
   client->peer_host = &host;
   for (Frame& frame : std::exchange(client->frames_before_handshake, {})) {

@@ -8,8 +8,6 @@ import os
 import re
 import signal
 import subprocess
-import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -77,25 +75,6 @@ def test_concurrent_epochs_stay_within_the_memory_budget(start_cluster):
     require(peak_bytes <= budget_bytes + (52 << 20), peak_bytes)
 
 
-@expect_failure(reason="journal/bugs/space/planned-space-does-not-suffice.md", is_strict=False)
-def test_retention_that_cannot_fit_is_refused_during_a_restart(start_cluster):
-    client = start_cluster(3, "server_capacity_bytes=90000000", "segment_bytes=1048576")
-    container = client.create_container("ocean")
-    for number in 1, 2, 3:
-        with container.open_epoch(number) as epoch:
-            values = np.random.default_rng(number).random(1_200_000)
-            epoch.require_array("field", values.shape)[:] = values
-    for pid in list_server_pids():
-        os.kill(pid, signal.SIGTERM)
-    time.sleep(2)
-    with ThreadPoolExecutor(1) as pool:
-        request = pool.submit(container.set_retention, 100)
-        time.sleep(1)
-        run_command(EXECUTABLE, "cluster", "up")
-        error = request.exception()
-    require(error is not None, "retain_count 100 was granted")
-
-
 @expect_failure(reason="journal/bugs/operations/low-descriptor-limit.md", is_strict=False)
 def test_servers_commit_with_few_descriptors(start_cluster):
     start_cluster(3, launcher=("prlimit", "--nofile=96"))
@@ -108,8 +87,8 @@ def test_servers_commit_with_few_descriptors(start_cluster):
         require(False, error)
 
 
-@expect_failure(reason="journal/bugs/coordinators/restarted-majority-hides-paused-rank.md")
-def test_restart_of_one_of_two_ranks_does_not_hide_the_other(container):
+@expect_failure(reason="journal/bugs/coordinators/restarted-majority-hides-killed-rank.md")
+def test_restart_of_one_of_two_ranks_does_not_hide_the_exit_of_the_other(container):
     timeouts = "--writer-timeout-ms", 1000, "--stall-timeout-ms", 10_000
     run_command(EXECUTABLE, "container", "set", container.name, *timeouts)
     options = {"run_id": "job", "writer_count": 2, "independent": True}
@@ -122,37 +101,6 @@ def test_restart_of_one_of_two_ranks_does_not_hide_the_other(container):
     with pytest.raises(epochstore.EpochAbortedError) as abort:
         container.open_epoch(2, rank=0, **options).commit()
     require("writer_timeout" in str(abort.value), abort.value)
-
-
-@expect_failure(reason="journal/bugs/operations/ended-credential-harms-others.md")
-def test_reader_releases_its_pin_after_its_credential_has_ended(container, output_directory):
-    container.open_epoch(1).commit()
-    path = output_directory / "reader.toml"
-    options = "--access", "read-only", "--output", path, "--json"
-    credential = json.loads(
-        run_command(EXECUTABLE, "credential", "issue", container.name, *options)
-    )
-    snapshot = epochstore.connect(path).open_container(container.name).acquire_snapshot()
-    run_command(EXECUTABLE, "credential", "revoke", credential["id"])
-    try:
-        snapshot.release()
-    except epochstore.PermissionDeniedError as error:
-        require(False, error)
-
-
-@expect_failure(reason="journal/bugs/operations/metrics-scale-with-containers.md")
-def test_scrape_does_not_call_the_leader_per_container(start_cluster):
-    client = start_cluster(3)
-    for index in range(100):
-        client.create_container(str(index), group_count=1)
-
-    def count_requests():
-        pattern = r'^epochstore_network_received_frames_total{node="coordinator-0"} (\S+)'
-        return sum(map(float, re.findall(pattern, run_command(EXECUTABLE, "metrics"), re.M)))
-
-    request_count = -count_requests() + count_requests()
-    assert request_count > 0
-    require(request_count < 100, request_count)
 
 
 @expect_failure(reason="journal/bugs/client/degraded-restart-sends-tiny-messages.md")

@@ -18,10 +18,12 @@ allowance, and the sum has no limit.
 
 ## Fix
 
-The leader sums these pauses over all gateways, and repays the sum with the time between them. It pauses no longer once the sum is
-that of two failovers. This also covers a follower that restarts repeatedly. The timeouts can still run at half speed.
+The clock no longer pauses for a gateway. Instead, the time of these interruptions is added to every timeout, up to that of two failovers, and the
+time between them is subtracted again. A timeout therefore ends at most 10 s late by default. This also covers a follower that restarts repeatedly.
+
+A first fix kept the pauses, and repaid their sum before it allowed more. The timeouts then still ran at half speed.
 
 ## Test
 
-`GatewayTest.WriterTimeoutRunsWhileAFollowerStallsRepeatedly`, in simulated time. It replaces an expected-to-fail test on real
+`GatewayTest.WriterTimeoutRunsWhileAFollowerStallsRepeatedly` and `StallsOfAFollowerExtendATimeoutByAFixedTime`, in simulated time. They replace an expected-to-fail test on real
 processes, whose outcome depended on the machine's load.

@@ -126,6 +126,22 @@ TEST_F(GatewayTest, WriterTimeoutRunsWhileAFollowerStallsRepeatedly) {
   EXPECT_EQ(get_epoch(1).state(), wire::EpochInfo::ABORTED);
 }
 
+TEST_F(GatewayTest, StallsOfAFollowerExtendATimeoutByAFixedTime) {
+  wire::Message join = make_join(1);
+  join.mutable_join_epoch()->set_writer_timeout_ms(60'000);
+  EXPECT_THAT(call_coordinator(*connect_coordinator(leader_), join), is_ok());
+  const auto idle_channel = connect_coordinator(follower_);
+  for (int count = 0; count < 36; ++count) {
+    EXPECT_THAT(call_coordinator(*idle_channel, parse_text("heartbeat <>")), is_ok());
+    if (count == 28) EXPECT_EQ(get_epoch(1).state(), wire::EpochInfo::OPEN);
+    nodes_[follower_]->pause();
+    simulation_.run_for(2s);
+    nodes_[follower_]->resume();
+    simulation_.run_for(50ms);
+  }
+  EXPECT_EQ(get_epoch(1).state(), wire::EpochInfo::ABORTED);
+}
+
 TEST_F(GatewayTest, ResumedFollowerDropsTheRequestsOfItsPause) {
   const auto channel = connect_coordinator(follower_);
   EXPECT_THAT(call_coordinator(*channel, parse_text("heartbeat <>")), is_ok());

@@ -21,6 +21,14 @@ bool ActiveRunMonitor::has_timed_out(const ContactTable::ClientKey& client,
          context_.extend_timeout(timeout, contacts_.get_time()) == timeout;
 }
 
+// The allowance can grow, so it only postpones a verdict, and resumes no owner.
+bool ActiveRunMonitor::is_presumed_dead(const stored::Ownership::Process& process) const {
+  const ContactTable::ClientKey client = get_client(process);
+  const milliseconds timeout(process.timeout_ms());
+  return has_timed_out(client, timeout) &&
+         get_silence(client) >= timeout + contacts_.get_gateway_allowance();
+}
+
 void ActiveRunMonitor::set_verdict(const RunTable& runs, wire::LivenessCheck& liveness) const {
   // The margin excludes a heartbeat that was in transit when the requester began to wait.
   const auto get_age_ms = [&](Time time) -> uint64_t {
@@ -31,7 +39,7 @@ void ActiveRunMonitor::set_verdict(const RunTable& runs, wire::LivenessCheck& li
   bool is_dead = !runs.get_state().has_displaced_run();
   liveness.set_is_alive(false);
   for (const stored::Ownership::Process& process : runs.list_active_processes()) {
-    if (has_timed_out(get_client(process), milliseconds(process.timeout_ms()))) continue;
+    if (is_presumed_dead(process)) continue;
     is_dead = false;
     const std::optional<Time> time = contacts_.get_contact(get_client(process)).monotonic_time;
     if (time && get_age_ms(*time) < liveness.waited_ms()) liveness.set_is_alive(true);
@@ -56,8 +64,7 @@ void ActiveRunMonitor::resume_owner_if_alive(const Container& container) {
 void ActiveRunMonitor::suspend_owner_if_silent(const Container& container) {
   const RunTable& runs = container.get_runs();
   const stored::Ownership::Process& owner = runs.get_state().owner_process();
-  if (!runs.get_state().has_displaced_run() ||
-      !has_timed_out(get_client(owner), milliseconds(owner.timeout_ms()))) {
+  if (!runs.get_state().has_displaced_run() || !is_presumed_dead(owner)) {
     return;
   }
   stored::Command command;

@@ -23,6 +23,7 @@ class ActiveRunMonitor {
     return contacts_.get_time() - contacts_.get_contact(client).time;
   }
   bool has_timed_out(const ContactTable::ClientKey& client, Duration timeout) const;
+  bool is_presumed_dead(const stored::Ownership::Process& process) const;
   void set_verdict(const RunTable& runs, wire::LivenessCheck& liveness) const;
   void resume_owner_if_alive(const Container& container);
   void suspend_owner_if_silent(const Container& container);

@@ -1,5 +1,6 @@
 #include "coordinator/leader/contact_table.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "common/lookup.h"
@@ -10,6 +11,12 @@ namespace {
 constexpr size_t kMinCleanupEntryCount = 1024;
 // A live process sends five heartbeats per timeout, so a shorter silence is not logged.
 constexpr int kLoggedSilencesPerTimeout = 4;
+// Without a limit, a gateway that stalls repeatedly would postpone the timeouts for good.
+constexpr int kMaxGatewayFailoverCount = 2;
+
+ContactTable::ClientKey make_key(const Principal& principal, uint64_t client_id) {
+  return {principal.access == Access::kCluster ? 0 : principal.credential_id, client_id};
+}
 
 }  // namespace
 
@@ -20,11 +27,17 @@ ContactTable::ContactTable(LeaderContext& context) : context_(context) {
   }
 }
 
-void ContactTable::record_contact(const Principal& principal, uint64_t client_id) {
-  const uint64_t credential = principal.access == Access::kCluster ? 0 : principal.credential_id;
-  contacts_[{credential, client_id}] = {get_time(), context_.get_time(),
-                                        context_.runtime.get_time(),
-                                        context_.runtime.get_unix_milliseconds()};
+void ContactTable::record_contact(const Requester& requester, uint64_t client_id) {
+  const bool reports_disconnections = requester.principal.protocol_version >= 9;
+  contacts_[make_key(requester.principal, client_id)] = {
+      get_time(), context_.get_time(), context_.runtime.get_time(),
+      context_.runtime.get_unix_milliseconds(), reports_disconnections ? requester.connection : 0};
+}
+
+// The client may have left the agent for a connection of its own.
+void ContactTable::record_disconnection(const Requester& agent, uint64_t client_id) {
+  Contact* contact = find_or_null(contacts_, make_key(agent.principal, client_id));
+  if (contact && contact->connection == agent.connection) contact->connection = 0;
 }
 
 ContactTable::Contact ContactTable::get_contact(const ClientKey& client) const {
@@ -54,7 +67,11 @@ void ContactTable::collect_silence(const ClientKey& client, Duration timeout,
 
 void ContactTable::handle_tick(bool is_isolated) {
   const Duration previous_tick_time = std::exchange(tick_time_, context_.get_time());
-  if (is_isolated) isolated_duration_ += tick_time_ - previous_tick_time;
+  const Duration elapsed = tick_time_ - previous_tick_time;
+  if (is_isolated) isolated_duration_ += elapsed;
+  gateway_allowance_ = std::clamp(
+      gateway_allowance_ + (context_.connections.is_relay_interrupted() ? elapsed : -elapsed),
+      Duration::zero(), kMaxGatewayFailoverCount * context_.timeouts.max_relay_interruption);
   if (contacts_.size() > cleanup_entry_count_) erase_unused_entries();
 }
 

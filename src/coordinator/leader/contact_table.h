@@ -20,11 +20,18 @@ class ContactTable {
     Duration active_time{};  // On LeaderContext::get_time(), if there is a `monotonic_time`.
     std::optional<Time> monotonic_time;  // Empty unless this leader has heard the client.
     uint64_t unix_ms = 0;
+    ConnectionId connection = 0;  // 0 unless this leader would learn of the client's end.
   };
 
   explicit ContactTable(LeaderContext& context);
 
-  void record_contact(const Principal& principal, uint64_t client_id);
+  void record_contact(const Requester& requester, uint64_t client_id);
+  // See wire::HeartbeatRequest::disconnected_client.
+  void record_disconnection(const Requester& agent, uint64_t client_id);
+  // If so, the client has not ended, although its process may be paused or its host down.
+  bool is_connected(const ClientKey& client) const {
+    return context_.connections.is_open(get_contact(client).connection);
+  }
   Contact get_contact(const ClientKey& client) const;
   // Whether the client has been silent for less than Timeouts::min_lease.
   bool may_be_failing_over(const ClientKey& client) const;
@@ -35,6 +42,8 @@ class ContactTable {
   // The leader's active time without the periods in which it `is_isolated`, since the silence of
   // clients then proves nothing.
   Duration get_time() const { return context_.get_time() - isolated_duration_; }
+  // Every timeout is longer by this time, in which clients may have been leaving a failed gateway.
+  Duration get_gateway_allowance() const { return gateway_allowance_; }
   void handle_tick(bool is_isolated);
 
  private:
@@ -43,6 +52,7 @@ class ContactTable {
   LeaderContext& context_;
   Duration tick_time_{};
   Duration isolated_duration_{};
+  Duration gateway_allowance_{};
   std::map<ClientKey, Contact> contacts_;
   size_t cleanup_entry_count_ = 0;
 };

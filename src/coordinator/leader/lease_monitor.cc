@@ -20,7 +20,8 @@ stored::AbortEpoch make_abort(std::string reason) {
 }
 
 // A job may start a new process or client for each epoch, or be launched again with its run_id. The
-// silence of an absent rank's last client then says nothing about the rank.
+// silence of an absent rank's last client then says nothing about the rank, unless that client is
+// still connected.
 bool keeps_its_clients(const RunDirectory::Run& run, const OpenEpoch& epoch, EpochNumber number) {
   size_t kept_count = 0;
   size_t replaced_count = 0;
@@ -45,7 +46,8 @@ LeaseMonitor::Watch& LeaseMonitor::get_watch(EpochId id) {
 }
 
 bool LeaseMonitor::has_expired(Duration start_time, Duration timeout) const {
-  return get_time() - start_time >= context_.extend_timeout(timeout, get_time());
+  return get_time() - start_time >=
+         context_.extend_timeout(timeout, get_time()) + contacts_.get_gateway_allowance();
 }
 
 bool LeaseMonitor::has_progress_timed_out(Duration start_time, uint64_t timeout_ms) const {
@@ -165,10 +167,12 @@ std::vector<LeaseMonitor::Lease> LeaseMonitor::list_leases(EpochId id) const {
   }
   const auto* run =
       context_.state.get_run_directory().find_run(id.container, epoch.describe_epoch());
-  if (!run || !keeps_its_clients(*run, epoch, id.epoch)) return leases;
+  if (!run) return leases;
+  const bool keeps_clients = keeps_its_clients(*run, epoch, id.epoch);
   for (const auto& [number, processes] : run->ranks) {
     if (epoch.has_joined(number)) continue;
     const RunDirectory::Rank& rank = RunDirectory::select_process(processes, id.epoch);
+    if (!keeps_clients && !contacts_.is_connected({rank.credential(), rank.client_id()})) continue;
     const milliseconds timeout = std::max(max_timeout, milliseconds(rank.writer_timeout_ms()));
     leases.push_back({{rank.credential(), rank.client_id()}, timeout, &rank});
   }
@@ -179,7 +183,8 @@ std::optional<stored::AbortEpoch> LeaseMonitor::find_silent_writers(EpochId id,
                                                                     Watch& watch) const {
   const Duration now = get_time();
   if (now < watch.lease_check_time) return std::nullopt;
-  watch.lease_check_time = Duration::max();
+  // An absent rank gets a lease when it connects to this leader.
+  watch.lease_check_time = now + context_.timeouts.idle_client_heartbeat_interval;
   const auto get_start_time = [&](const Lease& lease) {
     return std::max(watch.start_time, contacts_.get_contact(lease.client).time);
   };

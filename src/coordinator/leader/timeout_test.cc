@@ -113,13 +113,21 @@ TEST_F(TimeoutTest, LiveRankMayJoinAfterWriterTimeout) {
 
 TEST_F(TimeoutTest, RelaunchedRunIsNotBlamedForItsEarlierProcesses) {
   commit_first_epoch();
+  client_ = connect_client({});  // The first launch exits.
   finish_rank(2, /*rank=*/0, /*client_id=*/900);
   simulation_.run_for(25s);
   EXPECT_EQ(get_epoch(2).state(), EpochInfo::OPEN);
 }
 
 TEST_F(TimeoutTest, RestartOfOneRankDoesNotHideTheSilenceOfAnother) {
+  commit_first_epoch();
+  finish_rank(2, /*rank=*/0, /*client_id=*/900);
+  expect_writer_timeout_of_rank_one(2, /*client_id=*/900);
+}
+
+TEST_F(TimeoutTest, RestartOfOneOfThreeRanksDoesNotHideTheExitOfAnother) {
   for (const uint32_t rank : {0, 1, 2}) finish_rank(1, rank, 200 + rank, /*writer_count=*/3);
+  client_ = connect_client({});
   finish_rank(2, /*rank=*/0, /*client_id=*/900, /*writer_count=*/3);
   finish_rank(2, /*rank=*/2, /*client_id=*/202, /*writer_count=*/3);
   expect_writer_timeout_of_rank_one(2, /*client_id=*/900);
@@ -231,6 +239,60 @@ TEST_F(TimeoutTest, AgeRulesPauseDuringAnOutageOfTheServers) {
   EXPECT_EQ(commit_and_count_retained_epochs(5), 5);
   simulation_.run_for(21s);
   EXPECT_EQ(commit_and_count_retained_epochs(6), 1);
+}
+
+class GroupOutageTest : public ClusterTest {
+ protected:
+  // The servers of one group are down, and the others still confirm the log.
+  GroupOutageTest() {
+    start_cluster(12, 12);
+    expect_success(
+        parse_text("update_container <container: 1 settings <retain_count: 1 "
+                   "retain_by_age <rules <interval_ms: 1000 duration_ms: 20000>>>>"));
+    for (const int epoch : {1, 2, 3}) {
+      simulation_.run_for(2s);
+      EXPECT_EQ(commit_epoch(epoch), 3);
+    }
+    const wire::ClusterStatus status = get_cluster_status();
+    const auto count_witnesses = [&](const wire::GroupEntry& group) {
+      return std::ranges::count_if(group.members(), [&](const wire::Member& member) {
+        return status.servers(member.server()).is_witness();
+      });
+    };
+    const wire::ClusterMap map = get_map();
+    group_ = *std::ranges::min_element(map.groups(), {}, count_witnesses);
+    for (const wire::Member& member : group_.members()) servers_[member.server()]->stop_process();
+  }
+
+  int count_retained_epochs() {
+    const Response response = call_leader(parse_text("get_container <container: 1>"));
+    return response->message.container_info().retained_epochs_size();
+  }
+
+  wire::GroupEntry group_;
+};
+
+TEST_F(GroupOutageTest, AgeRulesPauseWhileAGroupHasNoQuorum) {
+  simulation_.run_for(30s);
+  for (const wire::Member& member : group_.members()) servers_[member.server()]->start_process();
+  simulation_.run_for(2s);
+  EXPECT_GE(commit_epoch(4), 2);
+  EXPECT_EQ(count_retained_epochs(), 4);
+  simulation_.run_for(22s);
+  EXPECT_GE(commit_epoch(5), 2);
+  EXPECT_EQ(count_retained_epochs(), 1);
+}
+
+TEST_F(GroupOutageTest, AgeRulesRetainTheEpochsThatCommitWithoutTheGroup) {
+  for (const int epoch : {4, 5, 6}) {
+    simulation_.run_for(2s);
+    expect_success(make_join(epoch));
+    wire::Message finish = make_finish(epoch);
+    finish.mutable_finish_epoch()->mutable_written_groups();
+    expect_success(finish);
+    ASSERT_EQ(get_epoch(epoch, true).state(), EpochInfo::COMMITTED);
+  }
+  EXPECT_GE(count_retained_epochs(), 5);
 }
 
 TEST_F(TimeoutTest, AgeRulesResumeWithTheFirstCommitAfterAnOutage) {
