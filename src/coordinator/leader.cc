@@ -342,6 +342,7 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   for (const auto* credentials : {&changes.revoked_credentials, &changes.expired_credentials}) {
     for (const uint64_t id : *credentials) context_.connections.close_connections_of(id);
   }
+  group_outages_.handle_changes(changes);
   catalogs_.handle_changes(changes);
   publisher_.handle_changes(changes);
   queries_.handle_changes(changes);
@@ -394,10 +395,12 @@ void Leader::step_down(const Status& error) {
   sessions_.close_all_connections();
 }
 
-// Only a state in which no container can commit counts, so the age rules miss no interval.
+// Only a state in which no container with age rules commits counts, so the age rules miss no
+// interval.
 void Leader::update_outage(uint64_t uptime_ms) {
   outage_ms_ += uptime_ms - outage_start_uptime_ms_.value_or(uptime_ms);
-  const bool can_commit = verifier_.is_log_current() && witnesses_.is_quorum_up();
+  const bool can_commit =
+      verifier_.is_log_current() && witnesses_.is_quorum_up() && !group_outages_.detect_outage();
   outage_start_uptime_ms_ = can_commit ? std::nullopt : std::optional(uptime_ms);
 }
 

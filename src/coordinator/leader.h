@@ -8,6 +8,7 @@
 #include "coordinator/commit/digest_pruner.h"
 #include "coordinator/leader/active_run_monitor.h"
 #include "coordinator/leader/catalog_monitor.h"
+#include "coordinator/leader/group_outage_detector.h"
 #include "coordinator/leader/lease_monitor.h"
 #include "coordinator/leader/log_verifier.h"
 #include "coordinator/leader/pin_monitor.h"
@@ -81,6 +82,7 @@ class Leader {
   ServerMonitor monitor_;
   ServerProfiler profiler_{context_, monitor_,
                            [this](EpochId id) { return commits_.find_sealed_servers(id); }};
+  GroupOutageDetector group_outages_{context_, monitor_};
   CatalogMonitor catalogs_{context_.state};
   ServerSessions sessions_;
   ServerProber prober_{context_, monitor_, sessions_};

@@ -10,6 +10,8 @@ Status: fixed
 - **Correction.** An outage first ended only at the leader's next tick, so it could include commits. About one simulator seed in 2,000 failed
   its age check for that. It now ends with the next log entry.
 - **Rejected.** Omitting the time in which most servers are down. Commits can continue then, and the rules would retain none of them.
-- **Limit.** While two failure domains are up but some group has no quorum, a container ages like one whose job is idle.
+- **Groups without a quorum.** At first that time counted, as if the job were idle. It is now an outage too if a container with age rules uses the group,
+  until any such container commits.
+- **Limit.** After that commit, the blocked containers age again. A clock per container would need a field in the log and in the servers' records.
 - **Cost.** A few bytes per log entry.
-- **Tests.** `TimeoutTest.AgeRulesPauseDuringAnOutageOfTheServers` and `AgeRulesResumeWithTheFirstCommitAfterAnOutage`.
+- **Tests.** `TimeoutTest.AgeRulesPauseDuringAnOutageOfTheServers` and `AgeRulesResumeWithTheFirstCommitAfterAnOutage`, and `GroupOutageTest.*`.
