@@ -165,7 +165,8 @@ void ConnectionTable::send_pages(ConnectionId id, uint64_t request_id,
                                  std::span<const std::string> pages) {
   Channel* const channel = find_transport(id);
   if (!channel) return;
-  if (channel->get_queued_bytes() > kMaxQueuedResponseBytes) {
+  // A gateway awaits few acknowledgements, which can queue behind the pages of one directive.
+  if (channel->get_queued_bytes() > kMaxQueuedResponseBytes && !relay_links_.contains(id)) {
     close_overloaded_connection(id);
     return;
   }

@@ -16,9 +16,11 @@ inline constexpr size_t kControlPageBytes = size_t{1} << 20;
 inline constexpr size_t kMinContainerReportBytes = 256;
 
 // `containers` are the directive's, each an encoded wire::ContainerDirective. Returns at least one
-// encoded wire::Message.
+// encoded wire::Message. With `may_divide_containers`, which needs protocol version 9, the `groups`
+// of a large one follow in further entries without a container id.
 std::vector<std::string> encode_directive_pages(wire::Directive directive,
-                                                std::span<const std::string> containers);
+                                                std::span<const std::string> containers,
+                                                bool may_divide_containers);
 
 // Joins the pages that arrive on one connection.
 class DirectiveAssembler {

@@ -8,5 +8,8 @@ Status: fixed
 - **Fix.** Directives travel in pages of 1 MiB, which the server joins before it checks or applies any. Reports are divided between
   containers and seals, omit replicas without data, and truncate conflicts to a share of one page.
 - **Cost.** Two fields in `Directive`. No stored format changes, so a cluster that is locked out recovers with this version.
-- **Remaining limits.** One container's entry is not divided. A follower that relays a session closes it above 128 MiB of queued pages.
-- **Tests.** `ControlMessageSizeTest.ManyContainersArriveInPagesAndDropNoReplica` and `LongCatalogConflictsAreTruncated`.
+- **Two further limits.** A container's entry exceeded a frame with some 60,000 groups on one server; with protocol version 9, its groups now continue in
+  further entries. A follower closed a relayed session above 128 MiB of queued pages; like the leader, it now checks that only between directives.
+  The test then showed that the leader closed the whole relay link if an acknowledgement queued behind those pages.
+- **Tests.** `ControlMessageSizeTest.ManyContainersArriveInPagesAndDropNoReplica` and `LongCatalogConflictsAreTruncated`,
+  `DirectivePagesTest.ContainerAboveTheFrameLimitArrivesWhole` and `RelayedDirectiveTest.QueueLimitAppliesOnlyBetweenDirectives`.

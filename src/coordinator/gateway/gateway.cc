@@ -3,6 +3,7 @@
 #include "common/error.h"
 #include "common/lookup.h"
 #include "protocol/audit.h"
+#include "protocol/directive_pages.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -164,7 +165,21 @@ void Gateway::deliver_message(ConnectionId connection, uint64_t request_id,
     request_bytes_ -= cost;
     responses_.add_response(connection, request_id, message);
   } else if (session->is_server) {
-    connections_.send_encoded(connection, request_id, *message);
+    deliver_server_message(connection, *session, request_id, *message);
+  }
+}
+
+// The leader sends all pages of a directive at once, so the queue's limit applies only to the
+// first.
+void Gateway::deliver_server_message(ConnectionId connection, Session& session, uint64_t request_id,
+                                     const std::string& message) {
+  wire::Message page;
+  const bool has_more_pages = message.size() >= kControlPageBytes &&
+                              page.ParseFromString(message) && page.directive().has_more_pages();
+  if (!std::exchange(session.has_more_pages, has_more_pages)) {
+    connections_.send_encoded(connection, request_id, message);
+  } else if (Channel* const channel = connections_.find_channel(connection)) {
+    channel->send_encoded(request_id, message);
   }
 }
 

@@ -34,6 +34,7 @@ class Gateway {
     Principal principal;
     // A server's session is with one leader, and ends with the link.
     bool is_server = false;
+    bool has_more_pages = false;  // The last message to the server was such a page.
     bool is_queued = false;
     Time min_refusal_time = Time::min();
     std::map<uint64_t, Request> requests;  // Unanswered, by request id.
@@ -48,6 +49,8 @@ class Gateway {
   void fill_batch();
   void deliver_message(ConnectionId connection, uint64_t request_id,
                        const ResponsePacer::EncodedMessage& message);
+  void deliver_server_message(ConnectionId connection, Session& session, uint64_t request_id,
+                              const std::string& message);
   void handle_link_loss();
   // May erase the session.
   void refuse_session_without_leader(ConnectionId connection, const Session& session);

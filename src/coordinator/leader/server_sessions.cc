@@ -483,7 +483,8 @@ std::vector<std::string> ServerSessions::encode_directive(ServerId server, Sessi
     for (const ServerId id : published_slow_servers_) directive.add_slow_servers(id.value);
   }
   const std::vector<std::string> containers = encode_containers(server, session, directive);
-  return encode_directive_pages(std::move(directive), containers);
+  return encode_directive_pages(std::move(directive), containers,
+                                allows_protocol_9(context_.get_membership().get_map()));
 }
 
 std::vector<std::string> ServerSessions::encode_containers(ServerId server, Session& session,
