@@ -48,10 +48,12 @@ groups:
         annotations:
           summary: "{{ $value }} servers of {{ $labels.rack }} are down."
           runbook: docs/guides/runbook/servers.md#lost-server
+      # The alert for a rack whose servers are all down covers its coordinator.
       - alert: EpochStoreCoordinatorDown
         expr: >-
           epochstore:node_down{node=~"coordinator-.*"}
-          unless on (instance, rack) epochstore:rack_down_servers
+          unless on (instance, rack) (epochstore:rack_down_servers
+          unless on (instance, rack) (epochstore_node_up{node=~"server-.*"} == 1))
         for: 2m
         labels:
           severity: warning

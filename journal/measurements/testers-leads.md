@@ -77,7 +77,6 @@ Nine model testers ran: three on 0.9.0, and six on the fixes. Their finds have b
 | | Digests that differ in `verify` start no repair, and reach neither the status nor an alert. `verify` counts members, not failure domains. |
 | coordinators | A released pin returns if 8,192 further releases precede an absent coordinator's report. |
 | | After a drive is wiped, `replicated_epoch` can name an epoch that now has two copies. |
-| | An epoch that was open for an hour suppresses the alert for its routine catch-up for ten hours. |
 | | After the finalization, a pending restart choice refuses the `put-files` of 0.9.0, with an error that names an option which it lacks. |
 | | A killed `upgrade` can leave its protecting snapshot on the upgraded container. |
 | writes | A server that returned on a slow link stretched one checkpoint from 3 s to 55 s, also in 0.9.0. Below about 10 Mbit/s, a catch-up floods its own link. |
@@ -122,7 +121,7 @@ and coded runs that began with a drain, a removal, a hung disk or a killed serve
 | slow nodes | With one hung disk, each commit takes 5 to 9 s until the disk counts as failed. A server with 250 ms of delay gets `server_too_slow`, and commits of 1 MB take 10 s. |
 | | A commit of 1 MB takes 15 to 28 round trips. |
 | `loss accept` | Beside frequent commits it can fail with `snapshot_released`, and sometimes with "the loss differs". A repetition succeeded each time. It exits with 0 although three full members leave the group unable to commit. |
-| alerts | In Prometheus 2.42, eleven alerts fired when due, and none during routine work. A down server hides `CoordinatorDown` in its rack. `QuotaNearlyUsed` fires with the guide's recommended quota. |
+| alerts | In Prometheus 2.42, eleven alerts fired when due, and none during routine work. Two flaws [are fixed](../bugs/operations/down-server-hides-coordinator-alert.md). |
 | files | With `move`, a file whose other hard link the model rewrites aborts every checkpoint. |
 | datasets | `write_dataset` refuses what the engine returns for a masked `bool`, an integer `scale_factor` or two `missing_value`s. `epochs=slice(-1, None)` opens all epochs. |
 | | A text `_Quantize...` attribute makes the export and the mount unreadable, and the attribute `a/source` hides the array `a`. The mount omits text with a non-ASCII marker and the `_Encoding` "UTF-8". |

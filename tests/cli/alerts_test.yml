@@ -72,6 +72,23 @@ tests:
             exp_annotations:
               summary: coordinator-0 is down.
               runbook: docs/guides/runbook/coordinators.md#lost-coordinator
+  # Only one of the servers in the coordinator's rack is down too.
+  - interval: 1m
+    input_series:
+      - series: 'epochstore_node_up{node="coordinator-0",rack="r1"}'
+        values: 1 0x5
+      - series: 'epochstore_node_up{node="server-0",rack="r1"}'
+        values: 0x6
+      - series: 'epochstore_node_up{node="server-1",rack="r1"}'
+        values: 1x6
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: EpochStoreCoordinatorDown
+        exp_alerts:
+          - exp_labels: {severity: warning, node: coordinator-0, rack: r1}
+            exp_annotations:
+              summary: coordinator-0 is down.
+              runbook: docs/guides/runbook/coordinators.md#lost-coordinator
   # A rack with a coordinator fails, and is rebuilt after 40 minutes.
   - interval: 1m
     input_series:
