@@ -1,5 +1,5 @@
 // No step of the event loop may take long, at ten times the usual counts of records and segments.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "simulated_runtime/step_watchdog.h"
 #include "storage/coding/test_coded_store.h"
@@ -102,8 +102,7 @@ TEST_F(ManySegmentsTest, NoStepIsLong) {
   }
 }
 
-// See journal/bugs/storage/long-history-has-long-steps.md.
-TEST_F(ManySegmentsTest, KnownIssueOneStepRemovesABoundedNumberOfSegments) {
+TEST_F(ManySegmentsTest, OneStepRemovesABoundedNumberOfSegments) {
   commit_records([](uint32_t /*group*/) {
     return std::vector<OwnedRecord>{{RecordKind::kEraseObject, kObject},
                                     {RecordKind::kEraseObject, kDeletedObject}};
@@ -119,7 +118,7 @@ TEST_F(ManySegmentsTest, KnownIssueOneStepRemovesABoundedNumberOfSegments) {
         return count <= 1;
       },
       1h));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_removed_count, 1024), "max_removed_count");
+  EXPECT_LE(max_removed_count, 1024);
 }
 
 using ManyRecordsTest = CodedStoreTest;

@@ -381,7 +381,7 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "hole_in_pending_batches": [
-        Edit("src/storage/aggregation/aggregator.cc", "segment->has_pending_groups() || ", "")
+        Edit("src/storage/aggregation/aggregator.cc", "!usage.segment->has_pending_groups() &&", "")
     ],
     "entry_in_hole": [
         Edit("src/storage/read/version_cursor.h", "segment.info.holes().empty() ||", "true ||")

@@ -1,10 +1,18 @@
-# Steps that are linear in a long history exceed 100 ms
+# Steps that handled all references of a long history exceeded 100 ms
 
-Status: open
+Status: fixed
 
 - **Found by** `ManySegmentsTest.NoStepIsLong` with `STORAGE_TEST_SEGMENT_COUNT=9000`, once the [quadratic step](deletion-in-long-history-blocks-servers.md) was fixed.
-- **Symptom:** with 9,000 segments that each have records of 30 groups, the longest steps took 0.1 s in an analysis and 0.25 s after a deletion, on a loaded machine. Real servers with 3,000 segments and the default groups took
-  0.12 to 0.28 s, against 1.3 to 1.5 s before. That is below `suspect_timeout`, but a history of 56,000 segments would exceed it.
-- **Cause:** a cursor opens all of a replica's segments in one step. The end of an analysis checks, and a compaction removes, every replica's reference to each segment in one step.
-- **Why it stays:** the last two decide what may be freed, and rely on a table that does not change meanwhile. A yield there needs a revalidation, for which there was no time.
-- **Expected to fail:** `ManySegmentsTest.KnownIssueOneStepRemovesABoundedNumberOfSegments`, which counts the segments that the end of an analysis removes in one step.
+- **Symptom:** with 9,000 segments that each have records of 30 groups, the longest steps took 0.1 s in an analysis and 0.25 s after a deletion, on a loaded machine. They now take 35 and 86 ms.
+
+| Cause | Fix |
+|---|---|
+| A cursor opened all cached segments of a replica in one step. | It yields after 1,024. |
+| The end of an analysis removed every replica's dead segments, and freed their files, in one step. | It yields between replicas, and frees 1,024 files per step. Any subset of the dead versions can go, so only the replica's generation needs a check. |
+| It then searched every replica's list for segments that were not counted. | It counts the references between yields, and compares the sums with the table's own counts. |
+| A compaction released all of its inputs in one step. | It takes at most 1,024. |
+
+- **Rejected:** yielding between the replicas of a compaction. A rewind can replace an output that only some replicas have installed.
+- **Cost:** a compaction of thousands of segments scans the indexes once per 1,024 inputs. The deletion above takes 10 s of CPU instead of 4.
+- **Remaining:** a manifest snapshot, the punching of holes and the start of a cursor still pass whole lists in one step, at 30 to 90 ms for these 270,000 references. Longer histories were not measured.
+- **Tests:** `ManySegmentsTest.OneStepRemovesABoundedNumberOfSegments`, and the one above.

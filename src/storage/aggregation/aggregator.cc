@@ -1,6 +1,7 @@
 #include "storage/aggregation/aggregator.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 #include <ranges>
@@ -20,6 +21,10 @@ constexpr auto kMaxExpansionDelay = std::chrono::minutes(5);
 constexpr uint64_t kMaxScanRatio = 16;
 // The segments that get holes in one step of the event loop.
 constexpr size_t kMaxPunchCount = 2048;
+// The same for the segments that are freed.
+constexpr size_t kMaxReleaseCount = 1024;
+// Of handling one replica's reference to a segment; see WorkSlicer.
+constexpr uint64_t kReferenceCost = 64;
 
 }  // namespace
 
@@ -265,6 +270,8 @@ Task<bool> Aggregator::run_step(ContainerId container, ContainerState& state) {
   if (should_analyze) {
     co_await (analysis == AnalysisKind::kFull ? analyze_container(container, state)
                                               : analyze_changes(container, state));
+    if (slicer_.add_cost(usages.size() * WorkSlicer::kEntryCost))
+      co_await slicer_.start_next_slice();
     usages = list_usages(container, state);
   }
   const bool has_compacted = co_await run_compaction(container, state, usages);
@@ -366,6 +373,42 @@ bool Aggregator::apply_removal(const Removal& removal, SegmentList replacements)
   return true;
 }
 
+void Aggregator::classify_segment(const Segment& segment, const LiveSpaceCounter& counter,
+                                  CountedSegments& counted, Removal& removal) {
+  if (counter.has_live_versions(segment, removal.id.group)) {
+    counted.segment_ids.push_back(segment.info.id());
+  } else {
+    removal.segment_ids.insert(removal.segment_ids.end(), segment.info.id());
+  }
+}
+
+// No dead version hides another one from a retained view, so each replica's removal is valid by
+// itself. Those of a short history share one step, and with it one manifest write.
+Task<bool> Aggregator::remove_dead_segments(ContainerId container,
+                                            const std::vector<Removal>& removals) {
+  bool has_removed = false;
+  SegmentList unused_segments;
+  for (const Removal& removal : removals) {
+    for (const uint64_t segment_id : removal.segment_ids) {
+      const auto* const installed = find_or_null(table_.get_segments(container), segment_id);
+      if (installed != nullptr && installed->replica_count == 1) {
+        unused_segments.push_back(installed->segment->shared_from_this());
+      }
+    }
+    const size_t reference_count = table_.get_replica(removal.id).segments.size();
+    if (apply_removal(removal, {})) {
+      context_.count_event("storage_dead_segment_removals_total");
+      has_removed = true;
+    }
+    if (slicer_.add_cost(reference_count * kReferenceCost)) co_await slicer_.start_next_slice();
+  }
+  while (unused_segments.size() > kMaxReleaseCount) {
+    unused_segments.resize(unused_segments.size() - kMaxReleaseCount);
+    co_await slicer_.start_next_slice();
+  }
+  co_return has_removed;
+}
+
 Task<std::vector<uint64_t>> Aggregator::count_damaged_replica(ReplicaId id,
                                                               LiveSpaceCounter& counter) {
   std::vector<uint64_t> segment_ids;
@@ -382,38 +425,39 @@ Task<std::vector<uint64_t>> Aggregator::count_damaged_replica(ReplicaId id,
   co_return segment_ids;
 }
 
-std::vector<SegmentUsage> Aggregator::update_live_spaces(ContainerId container,
-                                                         ContainerState& state,
-                                                         const LiveSpaceCounter& counter,
-                                                         ScannedSegments scanned_ids,
-                                                         const ChangedIntervals* intervals) {
-  const auto is_judged = [&](const Segment& segment) {
-    return intervals == nullptr || intervals->contains(segment);
-  };
-  // The counts miss the groups that were not scanned, and those that may still install the segment.
-  std::set<uint64_t> incomplete_ids;
-  for (const ReplicaId id : list_replicas(container)) {
-    std::vector<uint64_t>& ids = scanned_ids[id];
-    if (!std::ranges::is_sorted(ids)) std::ranges::sort(ids);
-    for (const auto& segment : table_.get_replica(id).segments) {
-      if (is_judged(*segment) &&
-          (segment->has_pending_groups() || !std::ranges::binary_search(ids, segment->info.id()))) {
-        incomplete_ids.insert(segment->info.id());
-      }
+Task<std::vector<SegmentUsage>> Aggregator::update_live_spaces(
+    ContainerId container, ContainerState& state, const LiveSpaceCounter& counter,
+    const std::vector<CountedSegments>& counted_replicas, const ChangedIntervals* intervals) {
+  boost::unordered_flat_map<uint64_t /*segment id*/, uint32_t> replica_counts;
+  for (const CountedSegments& counted : counted_replicas) {
+    for (const uint64_t segment_id : counted.segment_ids) ++replica_counts[segment_id];
+    if (slicer_.add_cost(counted.segment_ids.size() * kReferenceCost)) {
+      co_await slicer_.start_next_slice();
     }
   }
+  // The rest is one step. Within a generation, only aggregation removes a replica's segments.
+  for (const CountedSegments& counted : counted_replicas) {
+    if (table_.get_replica(counted.id).generation == counted.generation) continue;
+    for (const uint64_t segment_id : counted.segment_ids) --replica_counts[segment_id];
+  }
+  const InstalledSegments& segments = table_.get_segments(container);
   LiveSpaceMap spaces;
   for (const SegmentUsage& usage : list_usages(container, state)) {
     const uint64_t segment_id = usage.segment->info.id();
-    if (!is_judged(*usage.segment)) {
-      spaces.insert(state.live_spaces.extract(segment_id));
-    } else if (!incomplete_ids.contains(segment_id)) {
-      spaces[segment_id] = counter.get_live_space(*usage.segment);
+    if (intervals != nullptr && !intervals->contains(*usage.segment)) {
+      spaces.insert(spaces.end(), state.live_spaces.extract(segment_id));
+      continue;
+    }
+    // The counts miss the groups that were not scanned, and those that may still install the
+    // segment.
+    if (!usage.segment->has_pending_groups() &&
+        replica_counts[segment_id] == segments.at(segment_id).replica_count) {
+      spaces.emplace_hint(spaces.end(), segment_id, counter.get_live_space(*usage.segment));
     }
   }
   state.live_spaces = std::move(spaces);
   state.dead_bytes.reset();
-  return list_usages(container, state);
+  co_return list_usages(container, state);
 }
 
 Task<> Aggregator::analyze_changes(ContainerId container, ContainerState& state) {
@@ -422,7 +466,7 @@ Task<> Aggregator::analyze_changes(ContainerId container, ContainerState& state)
   const ChangedIntervals intervals = state.find_changed_intervals();
   state.analyzed_views = state.list_views(state.highest_committed_epoch);
   LiveSpaceCounter counter;
-  ScannedSegments scanned_ids;
+  std::vector<CountedSegments> counted_replicas;
   std::vector<Removal> removals;
   for (const ReplicaId id : list_replicas(container)) {
     Replica replica = table_.get_replica(id);
@@ -434,21 +478,19 @@ Task<> Aggregator::analyze_changes(ContainerId container, ContainerState& state)
     if (!state.expansion_timer) scan.allow_expansion();
     if (!(co_await scan_replica(id, scan, &counter, nullptr)).is_ok()) continue;
     Removal removal{id, replica.generation};
+    CountedSegments& counted = counted_replicas.emplace_back(id, replica.generation);
     for (const auto& segment : replica.segments) {
       // A tombstone that seems obsolete may hide data in the segments that were not scanned.
-      const uint64_t segment_id = segment->info.id();
-      if (!intervals.contains(*segment) || scan.get_tombstone_epochs().contains(segment_id))
+      if (!intervals.contains(*segment) || scan.get_tombstone_epochs().contains(segment->info.id()))
         continue;
-      scanned_ids[id].push_back(segment_id);
-      if (!counter.has_live_versions(*segment, id.group)) removal.segment_ids.insert(segment_id);
+      classify_segment(*segment, counter, counted, removal);
     }
     if (!removal.segment_ids.empty()) removals.push_back(std::move(removal));
   }
-  for (const Removal& removal : removals) {
-    if (apply_removal(removal, {})) context_.count_event("storage_dead_segment_removals_total");
-  }
-  for (const SegmentUsage& usage :
-       update_live_spaces(container, state, counter, std::move(scanned_ids), &intervals)) {
+  co_await remove_dead_segments(container, removals);
+  const std::vector<SegmentUsage> usages =
+      co_await update_live_spaces(container, state, counter, counted_replicas, &intervals);
+  for (const SegmentUsage& usage : usages) {
     if (intervals.overlaps(*usage.segment) && !intervals.contains(*usage.segment)) {
       state.unresolved_bytes += usage.segment->get_stored_bytes();
     }
@@ -465,17 +507,20 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   state.unresolved_bytes = 0;
   LiveSpaceCounter counter;
   bool has_tombstones = false;
+  bool has_scanned_segments = false;
   std::map<EpochNumber, uint64_t> retained_bytes;
   std::map<EpochNumber, double> held_index_bytes;
   decltype(state.group_held_bytes) group_held_bytes;
   uint64_t last_view_bytes = 0;
-  ScannedSegments scanned_ids;
+  std::vector<CountedSegments> counted_replicas;
   std::map<GroupId, GroupBytes> group_byte_changes;  // A replica can install epochs meanwhile.
   std::vector<Removal> removals;
   for (const ReplicaId id : list_replicas(container)) {
     const Replica replica = table_.get_replica(id);
     if (replica.state.is_damaged) {
-      scanned_ids[id] = co_await count_damaged_replica(id, counter);
+      std::vector<uint64_t> segment_ids = co_await count_damaged_replica(id, counter);
+      counted_replicas.emplace_back(id, replica.generation, std::move(segment_ids));
+      has_scanned_segments = true;
       continue;
     }
     const std::vector<EpochNumber> views = list_views(state, replica);
@@ -486,13 +531,12 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     group_byte_changes[id.group] = counter.get_group_bytes(id.group) - estimated_bytes;
 
     Removal removal{id, replica.generation, {}, scan.get_tombstone_epochs()};
-    for (const auto& segment : replica.segments) {
-      scanned_ids[id].push_back(segment->info.id());
-      if (!counter.has_live_versions(*segment, id.group))
-        removal.segment_ids.insert(segment->info.id());
-    }
+    CountedSegments& counted = counted_replicas.emplace_back(id, replica.generation);
+    for (const auto& segment : replica.segments)
+      classify_segment(*segment, counter, counted, removal);
     if (!removal.segment_ids.empty()) removals.push_back(std::move(removal));
     has_tombstones |= scan.has_live_tombstones();
+    has_scanned_segments |= !replica.segments.empty();
     for (size_t index = 0; index + 1 < views.size(); ++index) {
       const uint64_t payload_bytes = scan.get_held_bytes()[index];
       const double index_bytes = counter.get_held_index_bytes(id.group, index);
@@ -504,20 +548,15 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     last_view_bytes += scan.get_held_bytes().back();
   }
   // Commits during the analysis give later replicas views above `analyzed_epoch`.
-  if (!scanned_ids.empty()) {
+  if (has_scanned_segments) {
     retained_bytes.try_emplace(state.analyzed_epoch);
     retained_bytes.rbegin()->second += last_view_bytes;
   }
 
   const size_t segment_count = list_usages(container, state).size();
-  // All at once, so that one manifest write covers them.
-  for (const Removal& removal : removals) {
-    if (!apply_removal(removal, {})) continue;
-    context_.count_event("storage_dead_segment_removals_total");
-    state.needs_analysis |= has_tombstones;
-  }
+  if (co_await remove_dead_segments(container, removals)) state.needs_analysis |= has_tombstones;
   const std::vector<SegmentUsage> usages =
-      update_live_spaces(container, state, counter, std::move(scanned_ids), nullptr);
+      co_await update_live_spaces(container, state, counter, counted_replicas, nullptr);
   for (const auto& [group, change] : group_byte_changes) {
     if (!state.group_bytes.contains(group)) continue;  // It was dropped after its scan.
     state.group_bytes[group].add_bytes(change);

@@ -56,7 +56,12 @@ class Aggregator {
     std::map<uint64_t, EpochNumber> tombstone_epochs;
   };
 
-  using ScannedSegments = std::map<ReplicaId, std::vector<uint64_t /*segment id*/>>;
+  // The segments whose versions a scan has counted, and that the replica keeps.
+  struct CountedSegments {
+    ReplicaId id;
+    uint64_t generation = 0;
+    std::vector<uint64_t> segment_ids;
+  };
 
   void schedule_step(ContainerId container, ContainerState& state);
   Task<> run_steps();
@@ -70,10 +75,9 @@ class Aggregator {
   Task<> analyze_container(ContainerId container, ContainerState& state);
   Task<> analyze_changes(ContainerId container, ContainerState& state);
   // Stores the counts of the segments within `intervals`, or of all. Returns the new usages.
-  std::vector<SegmentUsage> update_live_spaces(ContainerId container, ContainerState& state,
-                                               const LiveSpaceCounter& counter,
-                                               ScannedSegments scanned_ids,
-                                               const ChangedIntervals* intervals);
+  Task<std::vector<SegmentUsage>> update_live_spaces(
+      ContainerId container, ContainerState& state, const LiveSpaceCounter& counter,
+      const std::vector<CountedSegments>& counted_replicas, const ChangedIntervals* intervals);
   // Counts all versions of a damaged replica as live. Returns the ids of the readable segments.
   Task<std::vector<uint64_t>> count_damaged_replica(ReplicaId id, LiveSpaceCounter& counter);
   Task<Status> compact_segments(ContainerId container, ContainerState& state,
@@ -90,6 +94,11 @@ class Aggregator {
   Task<Status> scan_replica(ReplicaId id, LivenessScan& scan, LiveSpaceCounter* counter,
                             Compactor* compactor);
   void postpone_expansion(ContainerId container, ContainerState& state, const Status& cause);
+  // Adds `segment` to one of the last two arguments.
+  static void classify_segment(const Segment& segment, const LiveSpaceCounter& counter,
+                               CountedSegments& counted, Removal& removal);
+  // Returns whether it has removed any.
+  Task<bool> remove_dead_segments(ContainerId container, const std::vector<Removal>& removals);
   // Returns whether the replica was still the one that was scanned.
   bool apply_removal(const Removal& removal, SegmentList replacements);
 

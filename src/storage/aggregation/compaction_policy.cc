@@ -28,6 +28,8 @@ constexpr uint64_t kMaxUnproductiveAnalysisCount = 4;
 
 constexpr uint64_t kOverheadBytes = 8 * kDiskBlockBytes;  // Of one step.
 constexpr uint64_t kMinStepSegmentCount = 4;
+// All replicas release a compaction's inputs in one step of the event loop.
+constexpr size_t kMaxStepSegmentCount = 1024;
 constexpr uint64_t kStepBytesPerEntry = 64;
 
 constexpr int kTierBits = 3;
@@ -117,7 +119,7 @@ std::set<uint64_t> select_within_space_budget(const StoreContext& context,
   std::set<uint64_t> ids;
   uint64_t output_bytes = 0;
   for (const SegmentUsage& usage : candidates) {
-    if (output_bytes >= step_bytes) break;
+    if (output_bytes >= step_bytes || ids.size() == kMaxStepSegmentCount) break;
     const uint64_t byte_count = get_output_bytes(usage);
     if (output_bytes + byte_count + kOverheadBytes > context.space.get_free_bytes()) continue;
     output_bytes += byte_count;

@@ -1,6 +1,7 @@
 #include "storage/manifest/replica_table.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <ranges>
 
 #include "common/error.h"
@@ -223,8 +224,14 @@ void ReplicaTable::add_segments(ReplicaId id, SegmentList segments) {
 void ReplicaTable::remove_segments(ReplicaId id, const std::set<uint64_t>& segment_ids) {
   Replica& replica = change_replica(id);
   disk::Manifest::Replica& change = changes_.replicas.at(id);
+  // Reading the id of each of the replica's segments would take a cache miss.
+  boost::unordered_flat_set<const Segment*> removed_segments;
+  for (const uint64_t segment_id : segment_ids) {
+    const InstalledSegment* const installed = find_or_null(get_segments(id.container), segment_id);
+    if (installed != nullptr) removed_segments.insert(installed->segment);
+  }
   std::erase_if(replica.segments, [&](const std::shared_ptr<Segment>& segment) {
-    if (!segment_ids.contains(segment->info.id())) return false;
+    if (!removed_segments.contains(segment.get())) return false;
     change.add_removed_segments(segment->info.id());
     remove_reference(*segment);
     return true;

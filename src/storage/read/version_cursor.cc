@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kTotalReadAheadBytes = size_t{4} << 20;
 constexpr size_t kMaxReadAheadBytes = size_t{512} << 10;
 constexpr size_t kMaxConcurrentOpenCount = 256;
+constexpr size_t kMaxOpenCountPerStep = 1024;  // Opening a cached segment does not suspend.
 // With its key and its nodes in the merger.
 constexpr size_t kSourceOverheadBytes = 640;
 constexpr size_t kMinPartBytes = 1536;  // The typical entries between two restart entries.
@@ -194,20 +195,23 @@ Task<Status> VersionCursor::open_source(Source& source) {
   co_return Status();
 }
 
-Task<Status> VersionCursor::open_remaining_sources(size_t& next_index) {
-  while (next_index < sources_.size()) {
+Task<Status> VersionCursor::open_remaining_sources(size_t& next_index, size_t end_index) {
+  while (next_index < end_index) {
     CO_RETURN_IF_ERROR(co_await open_source(sources_[next_index++]));
   }
   co_return Status();
 }
 
 Task<Status> VersionCursor::open_sources() {
-  size_t next_index = 0;
-  std::vector<Task<Status>> tasks;
-  while (tasks.size() < std::min(sources_.size(), kMaxConcurrentOpenCount)) {
-    tasks.push_back(open_remaining_sources(next_index));
+  for (size_t next_index = 0; next_index < sources_.size();) {
+    if (next_index != 0) co_await reader_.get_runtime().sleep_for({});
+    const size_t end_index = std::min(sources_.size(), next_index + kMaxOpenCountPerStep);
+    std::vector<Task<Status>> tasks;
+    while (tasks.size() < std::min(end_index - next_index, kMaxConcurrentOpenCount)) {
+      tasks.push_back(open_remaining_sources(next_index, end_index));
+    }
+    CO_RETURN_IF_ERROR(co_await wait_for_success(std::move(tasks)));
   }
-  CO_RETURN_IF_ERROR(co_await wait_for_success(std::move(tasks)));
   uint64_t byte_count = sources_.size() * kSourceOverheadBytes;
   for (const Source* source : merged_sources_) {
     byte_count += part_bytes_ ? source->block.size() : kWholeSourceBytes;

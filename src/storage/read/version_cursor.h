@@ -118,7 +118,7 @@ class VersionCursor {
   Task<Status> load_next_part(Source& source);
   Task<Status> open_source(Source& source);
   // Opens the sources from `next_index` on, which concurrent calls share.
-  Task<Status> open_remaining_sources(size_t& next_index);
+  Task<Status> open_remaining_sources(size_t& next_index, size_t end_index);
   Task<Status> open_sources();
   // Moves to the next entry in the range. Returns false if there is none.
   Task<Result<bool>> advance_source(Source& source);

@@ -22,6 +22,8 @@ class SegmentReader final : public SegmentLoader {
 
   explicit SegmentReader(StoreContext& context);
 
+  Runtime& get_runtime() const { return context_.runtime; }
+
   std::shared_ptr<const IndexDirectory> find_cached_directory(const Segment& segment);
   Task<Result<std::shared_ptr<const IndexDirectory>>> load_directory(
       const Segment& segment) override;
