@@ -71,5 +71,5 @@ Checkpoints of arrays pay at most 0.1%. Small records pay about 13 bytes each, s
 
 ## Limits
 
-- A segment has no copy for some milliseconds after its installation, and none while the server has only its reserve left.
+- A segment has no copy for some milliseconds after its installation. On a full server, [its space is planned](../bugs/losses/full-server-lacks-index-copies.md) when the data is admitted.
 - A restart reads every copy once in the background, since a power loss can have torn any recent one.

@@ -88,6 +88,43 @@ TEST_F(DiskDamageTest, FindsTheTrailerOfADamagedSegmentInAReusedFile) {
   EXPECT_EQ(list_salvaged_keys(), "abc");
 }
 
+// The parameter says whether the manifest lists the pending segment, as it does a full one.
+class BatchTableDamageTest : public DiskDamageTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(BatchTableDamageTest, PackedBatchesServeASalvage) {
+  constexpr uint64_t kSessionId = 0x1122334455667788;  // Only the batch table has it.
+  store_->discard_epoch(kReplica, 1);
+  batches_.clear();
+  for (uint32_t rank = 0; const char* key : {"d", "e"}) {
+    std::vector<OwnedRecord> records{
+        {RecordKind::kPut, kPutObject, key, {}, std::string(100, 'v')}};
+    batches_.push_back(
+        make_batch({kContainer, 1, kReplica.group, {rank++, kSessionId, 0}}, records));
+    ASSERT_TRUE(store_->append_batch(batches_.back()).is_ok());
+  }
+  ASSERT_TRUE(simulation_.run_task(store_->flush_epoch(kContainer, 1)).is_ok());
+  const auto restart_store = [&] {
+    store_.wait_until_idle();
+    store_.crash_node();
+    store_.restart_node();
+  };
+  if (GetParam()) restart_store();
+  store_.wait_until_idle();
+  std::string session_bytes;
+  append_fixed(session_bytes, kSessionId);
+  store_.flip_bit_in(session_bytes);
+  for (int count = 0; count < 2; ++count) {
+    restart_store();
+    EXPECT_EQ(store_->get_durable_digest(kReplica, 1), Digest());
+    EXPECT_EQ(list_salvaged_keys(), "de");
+    ASSERT_TRUE(simulation_.run_task(store_->force_manifest_write()).is_ok());
+  }
+  batches_.pop_back();
+  EXPECT_EQ(list_salvaged_keys(), "") << "the commit has other batches";
+}
+
+INSTANTIATE_TEST_SUITE_P(IsListed, BatchTableDamageTest, ::testing::Bool());
+
 TEST_F(DiskDamageTest, StartReplacesAManifestWithABadSector) {
   install_epoch();
   for (const char* name : kManifestNames) {

@@ -108,6 +108,17 @@ Task<Status> register_batches(Recovery& recovery, std::shared_ptr<Segment> segme
   co_return Status();
 }
 
+// Only a salvage reads these batches.
+void register_damaged_batches(Recovery& recovery, const std::shared_ptr<Segment>& segment,
+                              const BatchTable& batches) {
+  recovery.context.runtime.log(LogLevel::kWarning, "{} is torn or damaged; only a salvage reads it",
+                               segment->get_name());
+  for (const auto& [group, section] : batches) {
+    if (!claim_section(recovery, *segment, group, section)) continue;
+    recovery.pending.add_damaged_batches(segment, group, section.digest);
+  }
+}
+
 // Recovers the pending batches of a segment that the manifest lists, which is therefore durable.
 Task<Status> recover_listed_segment(Recovery& recovery, std::shared_ptr<Segment> segment) {
   StoreContext& context = recovery.context;
@@ -124,9 +135,15 @@ Task<Status> recover_listed_segment(Recovery& recovery, std::shared_ptr<Segment>
   }
   Result<ScanResult> scan = co_await scan_segment(context, segment);
   CO_RETURN_IF_ERROR(scan);
-  // With a damaged or packed batch, the index would show records that no digest covers.
-  if (scan->index.get_entry_count() != info.entry_count()) co_return Status();
-  co_return co_await register_batches(recovery, segment, std::move(scan->table));
+  if (scan->index.get_entry_count() == info.entry_count()) {
+    co_return co_await register_batches(recovery, segment, std::move(scan->table));
+  }
+  // With a damaged or packed batch, the index has records that the scan's digests do not cover.
+  const auto digests = co_await load_digest_copy(context, *segment, info);
+  CO_RETURN_IF_ERROR(digests);
+  if (*digests) register_damaged_batches(recovery, segment, **digests);
+  if (segment->has_pending_groups()) recovery.table.list_pending_segment(segment);
+  co_return Status();
 }
 
 // Makes an index of the scanned batches durable. One that the file already has needs no space, so a
@@ -151,22 +168,8 @@ Task<Status> restore_index(StoreContext& context, Segment& segment, ScanResult& 
 
 size_t count_batches(const BatchTable& table) {
   size_t batch_count = 0;
-  for (const auto& [group, section] : table) batch_count += section.batches.size();
+  for (const auto& [group, section] : table) batch_count += section.digest.batch_count;
   return batch_count;
-}
-
-// The segment was either torn, or damaged after it was certified. In the second case, its intact
-// extents can be the last copy of committed data.
-void register_damaged_segment(Recovery& recovery, const std::shared_ptr<Segment>& segment,
-                              Trailer trailer) {
-  recovery.context.runtime.log(LogLevel::kWarning, "{} is torn or damaged; only a salvage reads it",
-                               segment->get_name());
-  segment->info = std::move(trailer.info);
-  segment->mark_durable();
-  for (const auto& [group, section] : trailer.table) {
-    if (!claim_section(recovery, *segment, group, section)) continue;
-    recovery.pending.add_damaged_batches(segment, group, section.digest);
-  }
 }
 
 Task<bool> is_read_only(StoreContext& context) {
@@ -190,7 +193,11 @@ Task<Status> recover_segment(Recovery& recovery, std::shared_ptr<Segment> segmen
     CO_RETURN_IF_ERROR(found);
     if (std::optional<Trailer>& unverified = *found;
         unverified && count_batches(unverified->table) > count_batches(scan->table)) {
-      register_damaged_segment(recovery, segment, *std::move(unverified));
+      // The segment was either torn, or damaged after it was certified. In the second case, its
+      // intact extents can be the last copy of committed data.
+      segment->info = std::move(unverified->info);
+      segment->mark_durable();
+      register_damaged_batches(recovery, segment, unverified->table);
       co_return Status();
     }
     if (scan->table.empty()) co_return Status();

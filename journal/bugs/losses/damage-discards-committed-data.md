@@ -11,7 +11,7 @@ Status: fixed
   stay readable for a salvage.
 - **Cost:** one more write and sync per manifest update; no format change. The valid prefix of a torn segment whose trailer
   reached the disk is fetched again.
-- **Remaining:** [damage to both manifests, or to a batch table](damaged-manifests-lose-a-copy.md), loses that copy.
+- **Remaining:** [damage to the same bytes of both manifests](damaged-manifests-lose-a-copy.md) loses that copy. A [batch table](damaged-batch-table-loses-a-copy.md) has its own fix.
 - **Tests:** `DamagedCommitTest`, `DiskDamageTest`, `ManifestLogTest.DamageAnywhereLosesNoUpdate`.
 - **Changed tests:** `DamageAnywhereLosesNoUpdate` no longer accepts the previous state. The preallocation test has room for two
   snapshots. `ReadsProbeOneOf1800SegmentsPerEpoch` allowed a commit 16 KiB; it now requires exactly its segment and one block per manifest file, 20 KiB.

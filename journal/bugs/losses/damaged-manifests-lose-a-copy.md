@@ -1,10 +1,14 @@
-# Damage to both manifests, or to a batch table, loses intact records of that server
+# Damage to the same bytes of both manifests loses intact records of that server
 
 Status: limit
 
-It remained after [one bad byte no longer discarded committed data](damage-discards-committed-data.md). The model tester of the core asked for its argument. Each case costs one copy, like the loss of one disk.
+It remained after [one bad byte no longer discarded committed data](damage-discards-committed-data.md). The model tester of the core asked for its argument. It costs one copy, like the loss of one disk.
 
-- **Both manifests.** The server starts empty, and deletes its rewritten segments. Only the manifest has a replica's holes, tombstone horizon and installed epoch, so the segments alone could restore deleted data.
-  Refusing to start would keep those files, but no tool can use them, and the server would no longer repair itself, which the fault harness requires. Nor can a salvage [match](../../design/salvage-suppliers.md) rewritten records.
-- **A batch table.** No digest then covers the segment's packed batches. A rank that was launched again reuses its order keys, so only the digest shows that a record belongs to the commit.
-- **Expected to fail:** `DiskDamageTest.KnownIssueRewrittenRecordsOutliveDamageToBothManifests`.
+- **Symptom:** the server starts empty, or from an earlier update, and deletes its rewritten segments.
+- **Fixed part:** one bad byte anywhere in each file sufficed. Both files have the same messages at the same offsets, so a start now tries each choice between their differing ranges until the frame's checksum matches.
+  `ManifestLogTest.DamageToOtherBytesOfBothFilesLosesNoUpdate` shows it.
+- **What remains:** damage that overlaps in both files, or that hits a frame header in each. A header has the file's own sequence and checksum, and skipping one could make a stale frame valid.
+- **Why it stays:** only the manifest has a rewritten segment's index position, and a replica's holes, tombstone horizon and installed epoch. The segments alone could restore deleted data, so they could only
+  [supply](../../design/salvage-suppliers.md) records that others index. That needs a trailer in each, and they would hold the space that the server's repair needs. It was not built.
+  Refusing to start would keep the files, but no tool can use them, and the server would no longer repair itself.
+- **Expected to fail:** `DiskDamageTest.KnownIssueRewrittenRecordsOutliveDamageToBothManifests`, which damages both headers.

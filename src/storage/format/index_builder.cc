@@ -168,6 +168,7 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
   slot.prefix_index = prefixes_.intern_value({group, record.object});
   last_buffer_used_bytes_ += static_cast<size_t>(end - data);
   entry_bytes_ += static_cast<size_t>(end - data);
+  if (is_inline) inline_bytes_ += entry.payload_bytes;
   saved_bytes_ += blocks.get_decoded_bytes() - entry.payload_bytes;
   has_object_range_tombstones_ |= erases_object(record.kind);
   if (updates_chunk(record.kind) || record.kind == RecordKind::kEraseKey) {

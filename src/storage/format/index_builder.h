@@ -28,6 +28,9 @@ class IndexBuilder {
   size_t get_memory_bytes() const {
     return entry_bytes_ + slots_.size() * sizeof(Slot) + prefixes_.get_memory_bytes();
   }
+  // Both ignore the prefix compression, and also the directory.
+  size_t estimate_index_bytes() const { return entry_bytes_; }
+  size_t estimate_copy_bytes() const { return entry_bytes_ - inline_bytes_; }
   size_t get_entry_count() const { return slots_.size(); }
 
   // IndexEncoder::finish() in one call.
@@ -75,6 +78,7 @@ class IndexBuilder {
   std::vector<Slot> slots_;
   Interner<Prefix> prefixes_;
   size_t entry_bytes_ = 0;
+  size_t inline_bytes_ = 0;  // The payloads among those.
   uint64_t saved_bytes_ = 0;
   uint64_t peer_bytes_ = 0;
   bool has_object_range_tombstones_ = false;

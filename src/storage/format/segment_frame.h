@@ -14,7 +14,7 @@ inline constexpr size_t kFramePrefixBytes = kBatchPrefixBytes;
 enum class FrameType : uint8_t {
   kPayloads = 0x80,  // Of packed batches.
   kTrailer = 0x81,   // See encode_trailer().
-  kPadding = 0x82,   // Zeros.
+  kPadding = 0x82,   // Zeros, or a digest copy; see digest_copy.h.
 };
 
 struct Frame {

@@ -27,6 +27,7 @@ struct StoredLog {
   uint32_t version = 0;
   uint64_t sequence = 0;  // Of the last intact frame; 0 if there is none.
   uint64_t last_checksum = 0;
+  size_t end_offset = 0;
   BufferList messages;
 };
 
@@ -56,7 +57,60 @@ StoredLog decode_log(const Buffer& file) {
     log.messages.push_back(file.slice(offset + kHeaderBytes, frame->message.size()));
     log.last_checksum = get_frame_checksum(bytes);
     offset += get_frame_bytes(frame->message.size());
+    log.end_offset = offset;
   }
+  return log;
+}
+
+// Returns the ranges in which two strings of equal size differ. Close ones are joined.
+std::vector<FileRange> list_differences(std::string_view left, std::string_view right) {
+  constexpr size_t kMinGapBytes = 32;
+  std::vector<FileRange> ranges;
+  for (size_t offset = 0; offset < left.size(); ++offset) {
+    if (left[offset] == right[offset]) continue;
+    if (ranges.empty() || ranges.back().offset + ranges.back().size + kMinGapBytes <= offset) {
+      ranges.push_back({offset, 0});
+    }
+    ranges.back().size = offset + 1 - ranges.back().offset;
+  }
+  return ranges;
+}
+
+// Both files have the same messages at the same offsets. This tries each choice between their bytes
+// for the frame after `log`, and returns whether one has the checksum that `file` has for it.
+bool repair_next_frame(const Buffer& file, const Buffer& other_file, const StoredLog& log) {
+  constexpr size_t kMaxDifferenceCount = 8;
+  const std::string_view frame = file.view().substr(std::min(log.end_offset, file.size()));
+  if (frame.size() < kHeaderBytes) return false;
+  const size_t message_offset = log.end_offset + kHeaderBytes;
+  const size_t size =
+      ByteReader(frame.substr(kDiskFrameHeaderBytes - sizeof(uint32_t))).read_fixed<uint32_t>();
+  if (message_offset + size > std::min(file.size(), other_file.size())) return false;
+  const std::string original(file.view().substr(message_offset, size));
+  const std::string_view other = other_file.view().substr(message_offset, size);
+  const std::vector<FileRange> ranges = list_differences(original, other);
+  const auto is_valid_choice = [&](uint64_t choice) {
+    for (size_t index = 0; index < ranges.size(); ++index) {
+      const std::string_view source =
+          (choice >> std::min(index, kMaxDifferenceCount - 1) & 1) != 0 ? other : original;
+      write_bytes(file.data() + message_offset + ranges[index].offset,
+                  source.substr(ranges[index].offset, ranges[index].size));
+    }
+    return decode_disk_frame(frame, kSequenceBytes, log.last_checksum).has_value();
+  };
+  // The last choice restores the original bytes.
+  for (uint64_t choice = uint64_t{1} << std::min(ranges.size(), kMaxDifferenceCount);
+       choice-- != 0;) {
+    if (is_valid_choice(choice)) return true;
+  }
+  return false;
+}
+
+// Decodes `file` as far as the bytes of `other_file` can replace its damaged ones.
+StoredLog decode_repaired_log(const Buffer& file, const Buffer& other_file) {
+  const Buffer copy = Buffer::copy_from(file.view());
+  StoredLog log = decode_log(copy);
+  while (repair_next_frame(copy, other_file, log)) log = decode_log(copy);
   return log;
 }
 
@@ -114,7 +168,11 @@ Task<Result<disk::Manifest>> ManifestFile::load_manifest(const std::vector<FileI
     nonce_ = compute_hash64(file->view(), nonce_);
   }
   next_file_index_ = stored_logs[0].sequence > stored_logs[1].sequence ? 1 : 0;
-  const StoredLog& newest = stored_logs[1 - next_file_index_];
+  StoredLog newest = stored_logs[1 - next_file_index_];
+  for (size_t index = 0; index < logs_.size(); ++index) {
+    StoredLog repaired = decode_repaired_log(contents[index], contents[1 - index]);
+    if (repaired.sequence > newest.sequence) newest = std::move(repaired);
+  }
   sequence_ = newest.sequence;
   // The unreadable file may have the only state, and an empty one would delete segments.
   if (sequence_ == 0) CO_RETURN_IF_ERROR(read_status);

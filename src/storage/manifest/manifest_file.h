@@ -9,8 +9,9 @@ namespace epochstore::storage {
 // Stores the manifest in two preallocated files, each a snapshot followed by a log of edits.
 //
 // Each update is written and synced to one file and then to the other. A torn write therefore
-// leaves one file intact, and damage to one file loses no update that has completed. An update
-// needs no new space on a full disk.
+// leaves one file intact, and damage to one file loses no update that has completed. Nor does
+// damage to different bytes of both, unless each has a damaged frame header. An update needs no new
+// space on a full disk.
 class ManifestFile {
  public:
   explicit ManifestFile(StoreContext& context) : context_(context) {}

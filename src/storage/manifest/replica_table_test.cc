@@ -170,6 +170,29 @@ TEST_P(ManifestLogTest, DamageAnywhereLosesNoUpdate) {
   EXPECT_EQ(loaded_states, std::set{state});
 }
 
+TEST_P(ManifestLogTest, DamageToOtherBytesOfBothFilesLosesNoUpdate) {
+  std::string state;
+  while (update_count_ < 20 + 3 * GetParam()) {
+    state = start_random_update();
+    ASSERT_TRUE(simulation_.run_task(table_.persist_changes()).is_ok());
+  }
+  const size_t file_bytes = disk_.capture_image().at("MANIFEST-0").size();
+  // The first of these offsets within a frame is in its header, which the files do not share.
+  for (const size_t first_offset : {size_t{20}, size_t{30}}) {
+    for (size_t block_offset = 0; block_offset < file_bytes; block_offset += kDiskBlockBytes) {
+      for (const size_t second_offset : {size_t{100}, block_offset + 100}) {
+        const auto flip_bits = [&] {
+          disk_.flip_bit("MANIFEST-0", block_offset + first_offset);
+          disk_.flip_bit("MANIFEST-1", second_offset);
+        };
+        flip_bits();
+        ASSERT_TRUE(load_state() == state) << block_offset + first_offset << " " << second_offset;
+        flip_bits();
+      }
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ManifestLogTest, ::testing::Range(1, 9));
 
 // Returns the mean over enough commits to include snapshots.

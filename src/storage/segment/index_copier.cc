@@ -79,6 +79,8 @@ Task<Status> IndexCopier::ensure_copy(const Segment& segment) {
   if (file.is_verified) co_return Status();
   const Status status = co_await write_copy(segment);
   file.is_verified = status.is_ok();
+  // The repair of an unreadable index may need the space.
+  if (status.code() != ErrorCode::kNoSpace) file.set_planned_bytes(0);
   co_return status;
 }
 
@@ -96,20 +98,25 @@ Task<Status> IndexCopier::verify_copy(const Segment& segment) {
 // be those that the index has lost.
 Task<Status> IndexCopier::write_copy(const Segment& segment) {
   CO_RETURN_IF_ERROR(context_.recovery_sync_status);
-  // The reserve stays for the writes that free space. A copy is no larger than its index.
+  IndexCopyFile& file = segment.get_index_copy();
+  // The reserve stays for the writes that free space, unless the segment's admission has counted
+  // the copy.
   const auto check_space = [&](uint64_t byte_count) {
-    return round_up(byte_count, kDiskBlockBytes) <= context_.space.get_available_bytes()
+    const uint64_t size = round_up(byte_count, kDiskBlockBytes);
+    return (file.is_planned() ? context_.reserve.admit_planned_write(size)
+                              : size <= context_.space.get_available_bytes())
                ? Status()
                : make_error(ErrorCode::kNoSpace, "no space for {} bytes", byte_count);
   };
-  CO_RETURN_IF_ERROR(check_space(segment.get_index_bytes()));
+  // A copy is no larger than its index.
+  CO_RETURN_IF_ERROR(
+      check_space(file.is_planned() ? file.get_planned_bytes() : segment.get_index_bytes()));
   IndexCopyEncoder encoder(segment.info);
   const auto add_block = [&](std::string_view block) { return encoder.add_block(block); };
   CO_RETURN_IF_ERROR(co_await visit_blocks(segment, add_block));
   const std::string contents = encoder.finish();
   CO_RETURN_IF_ERROR(check_space(contents.size()));
 
-  IndexCopyFile& file = segment.get_index_copy();
   file.set_size(round_up(contents.size(), kDiskBlockBytes));
   const Status status = co_await write_file(file.get_name(), contents);
   if (status.is_ok()) {

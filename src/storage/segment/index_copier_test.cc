@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "storage/format/segment_name.h"
@@ -218,22 +217,62 @@ TEST_F(IndexCopierTest, CopyWaitsForSpaceOutsideTheReserve) {
   EXPECT_EQ(count_known_values(), 20'000);
 }
 
-// See journal/bugs/losses/full-server-lacks-index-copies.md.
-TEST_F(IndexCopierTest, KnownIssueAdmissionLeavesSpaceForTheCopy) {
-  disk_.get_options().capacity_bytes = 2 << 20;
-  edit_files([](DiskImage& /*image*/) {});  // The restart measures the capacity.
+// The parameter is the size of a key and that of a value.
+class FullStoreCopyTest : public IndexCopierTest,
+                          public ::testing::WithParamInterface<std::pair<size_t, size_t>> {
+ protected:
+  static constexpr uint64_t kCapacityBytes = 2 << 20;
+
+  FullStoreCopyTest() {
+    disk_.get_options().capacity_bytes = kCapacityBytes;
+    simulation_.run_for(2s);
+  }
+
+  Batch make_random_batch(uint32_t rank) {
+    const auto [key_bytes, value_bytes] = GetParam();
+    std::vector<OwnedRecord> records;
+    while (records.size() * (key_bytes + value_bytes) < 20'000) {
+      records.push_back({RecordKind::kPut,
+                         kPutObject,
+                         generate_bytes(simulation_.get_random(), key_bytes),
+                         {},
+                         generate_bytes(simulation_.get_random(), value_bytes)});
+    }
+    return make_batch({kContainer, epoch_, kReplica.group, {rank, 1, 0}}, records);
+  }
+
+  void expect_full_store_with_all_copies() {
+    simulation_.run_for(30s);
+    EXPECT_GT(disk_.get_used_bytes(), kCapacityBytes / 2);
+    EXPECT_EQ(store_.get_metric("storage_missing_index_copies"), 0);
+    EXPECT_EQ(list_copies().size(), list_segments().size());
+  }
+};
+
+TEST_P(FullStoreCopyTest, AdmissionLeavesSpaceForTheCopy) {
+  epoch_ = 1;
   std::vector<Batch> batches;
   for (uint32_t rank = 0;; ++rank) {
-    const std::string key = generate_bytes(simulation_.get_random(), 1000);
-    Batch batch = make_put_batch(kReplica, 1, rank, key, std::string(40'000, 'v'));
+    Batch batch = make_random_batch(rank);
     if (!store_->append_batch(batch).is_ok()) break;
     batches.push_back(std::move(batch));
   }
   ASSERT_TRUE(store_.commit_batches(kReplica, 1, batches).is_ok());
-  simulation_.run_for(30s);
-  const double missing_copy_count = store_.get_metric("storage_missing_index_copies");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_copy_count, 0), "missing_copy_count");
+  expect_full_store_with_all_copies();
 }
+
+TEST_P(FullStoreCopyTest, CatchUpLeavesSpaceForTheCopy) {
+  TestStore peer(simulation_, "peer");
+  do {
+    ++epoch_;
+    ASSERT_TRUE(peer.commit_batches(kReplica, epoch_, {make_random_batch(0)}).is_ok());
+  } while (store_.import_replica(peer, kReplica, epoch_ - 1).is_ok());
+  expect_full_store_with_all_copies();
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, FullStoreCopyTest,
+                         ::testing::Values(std::pair(1000, 40'000), std::pair(200, 100),
+                                           std::pair(12, 16)));
 
 class IndexCopierFaultTest : public IndexCopierTest, public ::testing::WithParamInterface<int> {
  protected:

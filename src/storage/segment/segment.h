@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -34,8 +35,11 @@ class Segment : public std::enable_shared_from_this<Segment> {
   uint64_t get_index_bytes() const {
     return info.directory_offset() + info.directory_size() - info.index_offset();
   }
-  // Without holes, and without the padding of the last block.
-  uint64_t get_stored_bytes() const { return get_end_offset() - hole_bytes_; }
+  // Without holes, and without the padding of the last block. The digest copy counts as padding, or
+  // it would make a small segment seem worth a compaction. A hole can include it.
+  uint64_t get_stored_bytes() const {
+    return get_end_offset() - std::max(hole_bytes_, info.digest_copy_size());
+  }
   // Returns a segment of the same file with more holes or epoch limits, which replaces this one in
   // the replicas. The holes are punched after the last reference to this one has gone, so that no
   // reader meets them.

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/error.h"
+#include "storage/format/digest_copy.h"
 
 namespace epochstore::storage {
 namespace {
@@ -19,10 +20,17 @@ size_t get_min_run_bytes(const StoreOptions& options) {
 
 }  // namespace
 
+// For the index and its copy, each with its padding.
+void SegmentWriter::plan_index_space() {
+  get_segment()->get_index_copy().set_planned_bytes(
+      index_.estimate_index_bytes() + index_.estimate_copy_bytes() + 2 * kDiskBlockBytes);
+}
+
 void SegmentWriter::index_verbatim_batch(const NumberedBatch& batch, uint64_t offset) {
   index_batch(batch, offset, index_, batch_table_);
   batch_table_bytes_ += sizeof(StoredBatch);
   chain_.add_batch(batch);
+  plan_index_space();
 }
 
 void SegmentWriter::add_batch(const NumberedBatch& batch) {
@@ -78,6 +86,7 @@ void SegmentWriter::add_packed_batches(std::span<const NumberedBatch> batches) {
   }
   const Buffer payloads = pack_batches(batches, file_.get_size() + kFramePrefixBytes, index_,
                                        batch_table_, context_.runtime.get_buffer_pool());
+  plan_index_space();
   if (payloads.empty()) return;
   if (payloads.size() < kMinZeroCopyBytes)
     return append_frame(FrameType::kPayloads, payloads.view());
@@ -99,9 +108,18 @@ Task<> SegmentWriter::append_index(std::function<bool()> should_yield) {
   if (info.batch_epoch() == 0) {
     file_.append_bytes(encoder.finish(file_.get_size(), info));
   } else {
+    if (std::ranges::any_of(batch_table_, [](const auto& entry) {
+          return !entry.second.entry_positions.empty();
+        })) {
+      const std::string digest_copy = encode_digest_copy(batch_table_, info.id());
+      append_frame(FrameType::kPadding, digest_copy);
+      info.set_digest_copy_size(kFramePrefixBytes + digest_copy.size());
+    }
     append_frame(FrameType::kTrailer,
                  encode_trailer(file_.get_size() + kFramePrefixBytes, encoder, batch_table_, info));
   }
+  get_segment()->get_index_copy().set_planned_bytes(round_up(
+      std::min(get_segment()->get_index_bytes(), index_.estimate_copy_bytes()), kDiskBlockBytes));
   index_ = {};
   file_.append_bytes(
       std::string(round_up(file_.get_size(), kDiskBlockBytes) - file_.get_size(), '\0'));
@@ -113,9 +131,11 @@ void SegmentWriter::add_record(std::string_view sort_key, const Record& record, 
     const PayloadHeader header = decode_payload_header(record.payload);
     Record described = record;
     described.checksums = header.checksums;
-    return index_.add_record(sort_key, described, file_.get_size(), header.payload_bytes);
+    index_.add_record(sort_key, described, file_.get_size(), header.payload_bytes);
+    return plan_index_space();
   }
   index_.add_record(sort_key, record, file_.get_size());
+  plan_index_space();
   if (!is_inline_size(record.payload.size())) file_.append_bytes(record.payload);
 }
 

@@ -40,6 +40,7 @@ class SegmentWriter {
 
  private:
   void index_verbatim_batch(const NumberedBatch& batch, uint64_t offset);
+  void plan_index_space();
   void append_run();
   void append_padding(size_t block_offset);
   void append_frame(FrameType type, std::string_view body);

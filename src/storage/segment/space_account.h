@@ -49,6 +49,10 @@ class SpaceAccount {
     if (new_bytes > old_bytes) reclaim_preallocations();
   }
   void record_release(uint64_t byte_count) { record_resize(byte_count, 0); }
+  // Counts the indexes and index copies that admitted records will need.
+  void record_planned_bytes(uint64_t old_bytes, uint64_t new_bytes) {
+    planned_bytes_ += new_bytes - old_bytes;
+  }
   void add_buffered_bytes(IoClass io_class, size_t byte_count) {
     buffered_bytes_ += byte_count;
     if (io_class == IoClass::kWrite) buffered_batch_bytes_ += byte_count;
@@ -71,6 +75,7 @@ class SpaceAccount {
   }
 
   uint64_t get_used_bytes() const { return used_bytes_; }
+  uint64_t get_planned_bytes() const { return planned_bytes_; }
   // These two cover pending batches only. Transfers and compactions bound their own buffers, and
   // DiskQueue gives them their share of the disk, so they must not use up the writers' credit.
   size_t get_buffered_bytes() const { return buffered_batch_bytes_; }
@@ -90,9 +95,9 @@ class SpaceAccount {
     return std::max(kMinReserveBytes,
                     std::min(get_capacity_bytes() / 8, 2 * options_.segment_bytes));
   }
-  // The free bytes and the capacity, each without the reserve.
+  // The free bytes that are not planned, and the capacity, each without the reserve.
   uint64_t get_available_bytes() const {
-    return subtract_saturating(get_free_bytes(), get_reserve_bytes());
+    return subtract_saturating(get_free_bytes(), get_reserve_bytes() + planned_bytes_);
   }
   uint64_t get_usable_bytes() const {
     return subtract_saturating(get_capacity_bytes(), get_reserve_bytes());
@@ -114,6 +119,7 @@ class SpaceAccount {
   Disk& disk_;
   const StoreOptions& options_;
   uint64_t used_bytes_ = 0;
+  uint64_t planned_bytes_ = 0;
   std::list<Preallocation*> preallocations_;
   uint64_t preallocated_bytes_ = 0;  // Their sum.
   uint64_t file_system_bytes_ = 0;

@@ -55,13 +55,18 @@ bool has_user_data(const BatchView& batch) {
   return false;
 }
 
+bool SpaceReserve::has_space(uint64_t byte_count, SpaceUse use) const {
+  const uint64_t reserve_bytes = space_.get_reserve_bytes();
+  const uint64_t usable_bytes =
+      use == SpaceUse::kData ? 0 : reserve_bytes / (use == SpaceUse::kCatchUp ? 4 : 2);
+  return byte_count + reserve_bytes - usable_bytes <= space_.get_free_bytes();
+}
+
 bool SpaceReserve::admit_write(uint64_t byte_count, SpaceUse use) {
-  if (use != SpaceUse::kObjectDeletion) {
-    const uint64_t reserve_bytes = space_.get_reserve_bytes();
-    const uint64_t usable_bytes =
-        use == SpaceUse::kData ? 0 : reserve_bytes / (use == SpaceUse::kCatchUp ? 4 : 2);
-    return byte_count + reserve_bytes - usable_bytes <= space_.get_free_bytes();
-  }
+  // A deletion goes before the index copies, which can then use the space that it frees.
+  if (use == SpaceUse::kKeyDeletion) return has_space(byte_count, use);
+  if (use != SpaceUse::kObjectDeletion)
+    return has_space(byte_count + space_.get_planned_bytes(), use);
   // For a segment's index, trailer and padding.
   constexpr uint64_t kOverheadBytes = 4 * kDiskBlockBytes;
   const uint64_t required_bytes = space_.get_used_bytes() + byte_count + kOverheadBytes;

@@ -32,6 +32,10 @@ class SpaceReserve {
       : runtime_(runtime), disk_(disk), file_bytes_(options.reserve_file_bytes), space_(space) {}
 
   bool admit_write(uint64_t byte_count, SpaceUse use);
+  // For an index copy whose space is planned. Its segment can be that of a catch-up.
+  bool admit_planned_write(uint64_t byte_count) const {
+    return has_space(byte_count, SpaceUse::kCatchUp);
+  }
   // False if that would take the blocks of the released file, which the deletion needs.
   bool can_preallocate(uint64_t byte_count) const;
   // Whether three quarters of the file's blocks would be left after a write of `byte_count`.
@@ -49,6 +53,7 @@ class SpaceReserve {
  private:
   enum class FileState : uint8_t { kUnknown, kMissing, kPresent, kRemoving };
 
+  bool has_space(uint64_t byte_count, SpaceUse use) const;
   Task<> remove_file();
 
   Runtime& runtime_;

@@ -32,6 +32,17 @@ uint64_t count_batch_peer_bytes(const BatchView& batch) {
   return byte_count;
 }
 
+// A packed batch takes about its size, and its index copy repeats all but the payloads. Those are
+// measured only if the windows could fill the disk.
+uint64_t estimate_disk_bytes(const BatchView& batch, const SpaceAccount& space) {
+  constexpr uint64_t kEntryOverheadBytes = 16;  // Of an index entry, beyond its record in a batch.
+  uint64_t byte_count = 2 * (batch.encoding.size() + batch.record_count * kEntryOverheadBytes);
+  if (space.get_available_bytes() > 4 * kMaxWindowBytes) return byte_count;
+  for (RecordReader reader(batch); reader.read_next();)
+    byte_count -= reader.get_record().payload.size();
+  return byte_count;
+}
+
 }  // namespace
 
 void PendingBatches::Part::set_summary(BatchSection& stored_section) {
@@ -91,7 +102,7 @@ Status PendingBatches::append_batch(const Batch& batch) {
     return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: epoch {} has committed",
                       header.epoch, installed_through);
   }
-  if (const uint64_t byte_count = batch.bytes.size() + window_bytes_;
+  if (const uint64_t byte_count = batch.bytes.size() + window_disk_bytes_;
       byte_count > context_.space.get_available_bytes() &&
       !context_.reserve.admit_write(byte_count, classify_batch(batch))) {
     context_.count_event("storage_no_space_total");
@@ -135,10 +146,14 @@ void PendingBatches::add_to_window(Group& group, const NumberedBatch& batch) {
   window_bytes_ -= group.window.get_memory_bytes();
   group.window.add_batch(batch);
   window_bytes_ += group.window.get_memory_bytes();
+  const uint64_t disk_bytes = estimate_disk_bytes(batch, context_.space);
+  group.window_disk_bytes += disk_bytes;
+  window_disk_bytes_ += disk_bytes;
 }
 
 BatchWindow PendingBatches::take_window(Group& group) {
   window_bytes_ -= group.window.get_memory_bytes();
+  window_disk_bytes_ -= std::exchange(group.window_disk_bytes, 0);
   return std::exchange(group.window, {});
 }
 

@@ -80,6 +80,7 @@ class PendingBatches {
 
     BatchKeySet keys;
     BatchWindow window;
+    uint64_t window_disk_bytes = 0;
     std::map<uint64_t, Part> parts;  // By segment id.
     uint64_t appended_bytes = 0;     // By this process.
     uint64_t peer_bytes = 0;         // The count_peer_bytes() of those batches.
@@ -129,6 +130,7 @@ class PendingBatches {
   std::map<std::pair<EpochKey, uint64_t>, std::vector<Callback<Status>>> closing_segments_;
   std::deque<WindowStart> window_starts_;  // Ascending. A window may have ended early.
   size_t window_bytes_ = 0;                // The memory of all groups' windows.
+  uint64_t window_disk_bytes_ = 0;         // What they will take on disk, with their index copies.
   std::unique_ptr<Timer> window_timer_;
   TaskScope tasks_;
 };

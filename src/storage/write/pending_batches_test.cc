@@ -244,6 +244,7 @@ TEST_F(PendingBatchesTest, DamagedBatchTableLosesAllBatchesOfTheGroup) {
   ASSERT_TRUE(flush_epoch().is_ok());
   std::string encoded_sum;
   append_fixed(encoded_sum, compute_digest(batches).sum.high);
+  flip_bit_in(encoded_sum);  // In the digest copy, which precedes the table.
   flip_bit_in(encoded_sum);
   EXPECT_EQ(try_export_batches(), ErrorCode::kCorruption);
   EXPECT_EQ(store_->count_batches(kReplica, kEpoch), 0U);

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "runtime/disk/read_retry.h"
+#include "storage/format/digest_copy.h"
 #include "storage/format/segment_frame.h"
 #include "storage/manifest/manifest_file.h"
 
@@ -97,6 +98,22 @@ Task<Result<ScanResult>> scan_segment(StoreContext& context, std::shared_ptr<Seg
   co_return scan;
 }
 
+Task<Result<std::optional<BatchTable>>> load_digest_copy(StoreContext& context,
+                                                         const Segment& segment,
+                                                         const disk::SegmentInfo& info) {
+  const uint64_t frame_bytes = info.digest_copy_size();
+  const uint64_t end_offset = subtract_saturating(info.index_offset(), kFramePrefixBytes);
+  if (frame_bytes <= kFramePrefixBytes || frame_bytes > end_offset ||
+      end_offset > segment.get_size()) {
+    co_return std::optional<BatchTable>();
+  }
+  const uint64_t size = frame_bytes - kFramePrefixBytes;
+  const Result<Buffer> body =
+      co_await read_around_bad_sectors(context, segment, end_offset - size, size);
+  CO_RETURN_IF_ERROR(body);
+  co_return decode_digest_copy(body->view(), segment.info.id());
+}
+
 // A SegmentInfo starts with the fields of the file name. It need not end the file, which can have
 // the stale bytes of a spare file.
 Task<Result<std::optional<Trailer>>> search_trailer(StoreContext& context, const Segment& segment,
@@ -115,16 +132,22 @@ Task<Result<std::optional<Trailer>>> search_trailer(StoreContext& context, const
       const Result<Buffer> encoded_table = co_await read_around_bad_sectors(
           context, segment, offset + index - info->batch_table_size(), info->batch_table_size());
       CO_RETURN_IF_ERROR(encoded_table);
-      if (compute_hash64(encoded_table->view()) != info->batch_table_checksum()) continue;
-      std::optional<BatchTable> table = decode_batch_table(encoded_table->view(), epoch);
-      if (!table) continue;
+      Result<std::optional<BatchTable>> table = std::optional<BatchTable>();
+      if (compute_hash64(encoded_table->view()) == info->batch_table_checksum()) {
+        table = decode_batch_table(encoded_table->view(), epoch);
+      } else {
+        table = co_await load_digest_copy(context, segment, *info);
+      }
+      CO_RETURN_IF_ERROR(table);
+      if (!*table) continue;
       // No checksum covers these fields, so they get values that cannot hide a record.
       info->MergeFrom(segment.info);
       info->set_min_epoch(epoch);
       info->set_max_epoch(epoch);
       info->set_has_object_range_tombstones(true);
       info->clear_holes();
-      co_return std::optional(Trailer{*std::move(info), *std::move(table)});
+      info->set_digest_copy_size(std::min(info->digest_copy_size(), info->directory_offset()));
+      co_return std::optional(Trailer{*std::move(info), **std::move(table)});
     }
   }
   co_return std::optional<Trailer>();

@@ -19,8 +19,13 @@ struct ScanResult {
 // Reads the segment up to its trailer, or to the first invalid batch or frame.
 Task<Result<ScanResult>> scan_segment(StoreContext& context, std::shared_ptr<Segment> segment);
 
+// Returns what decode_digest_copy() does, or nothing if `info` describes no copy.
+Task<Result<std::optional<BatchTable>>> load_digest_copy(StoreContext& context,
+                                                         const Segment& segment,
+                                                         const disk::SegmentInfo& info);
+
 // Searches for the trailer after the invalid element at `offset`. The result proves that the batch
-// table is intact, but not that any batch is.
+// table or the digest copy is intact, but not that any batch is.
 Task<Result<std::optional<Trailer>>> search_trailer(StoreContext& context, const Segment& segment,
                                                     uint64_t offset);
 
