@@ -14,7 +14,8 @@ A server accepts a principal with a container before it has the record, as the f
 in its principal, and a server without its record answers `unavailable`.
 
 Coordinators expire a credential when they apply an entry with a later time. A first design had the leader propose a revocation, but requests could
-pass between an election and that proposal, and an expired credential could not have been extended.
+pass between an election and that proposal, and an expired credential could not have been extended. An entry with an earlier time
+[undoes the expiry](../bugs/operations/ended-credential-harms-others.md), and a lock also needs [the servers' clocks](../bugs/pins/clock-jump-ends-lock.md).
 
 ## What else destroys history
 

@@ -1,5 +1,7 @@
 #include "coordinator/leader/group_outage_detector.h"
 
+#include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "common/lookup.h"
@@ -41,6 +43,8 @@ std::optional<GroupId> GroupOutageDetector::find_blocking_group() const {
     domains.add_domain(context_.get_membership().get_domain(server));
   }
   if (domains.get_count() <= kReplicaCount - kMinCopyCount) return std::nullopt;
+  if (std::ranges::none_of(std::views::values(context_.state.get_containers()), has_age_rules))
+    return std::nullopt;
   std::set<GroupId> groups;
   for (const ServerId server : servers) {
     for (const GroupId group : context_.get_membership().get_groups_of(server)) {
