@@ -17,5 +17,6 @@ the coordinates of earlier datasets. It was patched three times, and each model 
 | storing the digest of its coordinates with each array | C, Fortran and several ranks would not maintain it, and a digest cannot tell a reordering from new values. |
 
 **Cost.** Such an epoch copies up to 16 MiB of its dimension coordinates, and 16 MiB of its other arrays of up to two dimensions, and keeps them until its decision is seen.
-Beyond that, a dataset that repeats the uncommitted coordinate is refused, unless an index of that dimension decides. The reads of stored coordinates moved from
+A write of 800 bytes took 9.8 µs of its thread instead of 8.5, and a `require_array` 21 µs instead of 15.
+Beyond the budget, a dataset that repeats the uncommitted coordinate is refused, unless an index of that dimension decides. The reads of stored coordinates moved from
 `write_dataset` to the commit. Epochs of several ranks, and the other languages, are unchanged.

@@ -20,4 +20,7 @@ The first version serialized all runs of a snapshot. Four threads that each queu
 
 ## Limits
 
+A destination belongs to the library from `queue_read` on, since another thread's run can fill it at once. Repeating that read in its own thread's run would protect a
+program that initializes the destination after queueing it, but would overwrite one that the program has since changed or freed.
+
 A thread can get the error of another's read. If other threads queue its failed reads again into other destinations, its calls fail until it queues a read itself.

@@ -83,7 +83,6 @@ Nine model testers ran: three on 0.9.0, and six on the fixes. Their finds have b
 | | Long, nearly empty epochs may end the skipping of a slow server early. A new client skips none under a leader of 0.9.0. |
 | | The certifier repairs both members if two lack batches. A late acknowledgement of a relay is matched by server, not by assignment. |
 | | One silent peer blocks an expansion, and with it the aggregation of all containers. |
-| datasets | Categorical, period and interval values raise a `TypeError` that names no variable. |
 | tools | A parallel clone by processes of both releases mixes the write epochs -1 and 0. |
 | | `EpochStoreNoLeader` is pending during `log_unconfirmed`, although a coordinator leads. |
 
@@ -122,17 +121,14 @@ and coded runs that began with a drain, a removal, a hung disk or a killed serve
 | | A commit of 1 MB takes 15 to 28 round trips. |
 | `loss accept` | Beside frequent commits it can fail with `snapshot_released`, and sometimes with "the loss differs". A repetition succeeded each time. It exits with 0 although three full members leave the group unable to commit. |
 | alerts | In Prometheus 2.42, eleven alerts fired when due, and none during routine work. Two flaws [are fixed](../bugs/operations/down-server-hides-coordinator-alert.md). |
-| files | With `move`, a file whose other hard link the model rewrites aborts every checkpoint. |
-| datasets | `write_dataset` refuses what the engine returns for a masked `bool`, an integer `scale_factor` or two `missing_value`s. `epochs=slice(-1, None)` opens all epochs. |
-| | A text `_Quantize...` attribute makes the export and the mount unreadable, and the attribute `a/source` hides the array `a`. The mount omits text with a non-ASCII marker and the `_Encoding` "UTF-8". |
-| queued reads | Another thread's run can fill a destination directly after `queue_read`, so a program that initializes it afterwards overwrites the result. |
+| queued reads | Another thread's run can fill a destination directly after `queue_read`, so a program that initializes it afterwards overwrites the result. That is [a limit](../design/queued-reads.md#limits). |
+| files | `restore_files` leaves the owner's bits on a directory, so 0555 becomes 0755. Its processes do not know which of them is the last. |
+| datasets | Concurrent `write_dataset` calls of different processes abort if they repeat an equal coordinate, and bypass the check of lengths if they have none. |
 
 Four more model testers attacked the fixes that followed. These leads have no test.
 
 | Area | Lead |
 |---|---|
-| Python | A forked child can hang on `commit_lock`. A masked `int64` with an integer `scale_factor` raises `ValueError`. A reversed 2-D coordinate with noise is accepted. |
-| mount | A handled `SIGHUP` gives `EINTR`. |
 | coded reads | Small reads ignored a timeout of 4 s. |
 | rebuilds | With a server at a quarter of its speed, rebuilds had not finished after 75 s. |
 | majority restart | The refusal of 270d2bbf names running coordinators as absent. |

@@ -23,6 +23,9 @@ Status: open
     [the hang](aborted-epoch-blocks-host-budget.md) that this fix caused.
   - Records are not reserved atomically, so one that is being copied at the instant of the join is missed.
   - Ranks that share nothing and see no rank count cannot know of each other.
+- **Attempt:** a build that counted paused holders and had no timeout admitted no record above the budget, because the late ranks never wrote. With running servers,
+  `test_paused_rank_with_the_whole_budget_blocks_no_other` then had not ended after 110 s. A record needs memory before it can be sent, and a reserve for it would need
+  the sizes of processes that have not started.
 - **Tests:** `test_first_large_records_wait_for_space_in_a_full_budget` in `tests/system/test_agent_jobs.py`. The next two
   cover a paused holder and an idle one.
 - **Expected to fail:** `test_budget_counts_the_records_of_a_paused_rank` in `tests/system/test_paused_budget_holder.py`.

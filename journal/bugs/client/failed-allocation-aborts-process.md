@@ -22,5 +22,8 @@ Status: open
   A private pool, which the application could not take, is no option either: strings and vectors cross the C++ API, and the program frees them
   with its own `operator delete`. Neither was built.
   A bounded wait would not help either: a failed allocation for a call's data must return at once, and `operator new` cannot tell the two apart.
+- **Attempt:** in one build, the library's threads repeated a failed small allocation every 10 ms once the reserve was spent. The test below passed in its one run.
+  It was not kept: by reading, a call that is in flight then waits for memory that only its caller can free, and so does the exit. A C call would still end the process,
+  since its error needs memory too.
 - **Cost:** 32 MiB of untouched address space per process, and two atomic loads per record or item.
 - **Tests:** `bindings/tests/test_memory_limits.py`. `test_process_continues_after_the_application_took_the_reserve` is expected to fail.
