@@ -24,6 +24,9 @@ namespace {
 constexpr size_t kHugePageBytes = size_t{2} << 20;
 // Rounding a smaller buffer up to whole blocks would waste over a third of them.
 constexpr size_t kMinPooledBytes = 2 * kDiskBlockBytes;
+// If so large a buffer goes to the heap, the gaps that were too small for it can be half of the
+// pool, and would stay resident beside it.
+constexpr size_t kMinReleasingBytes = size_t{16} << 20;
 
 // How far resident memory should reach past `used_bytes`. A burst of writes must fit before the
 // page that is being faulted, since it would skip that page and fault the next one.
@@ -59,7 +62,10 @@ class BufferPool::Arena {
     const MutexLock lock(mutex_);
     if (mapping_ == nullptr) map_memory();
     const auto best_fit = extents_by_size_.lower_bound({size, 0});
-    if (best_fit == extents_by_size_.end()) return nullptr;
+    if (best_fit == extents_by_size_.end()) {
+      if (size >= kMinReleasingBytes && shared_memory_.empty()) release_free_pages(0);
+      return nullptr;
+    }
     const auto [free_bytes, offset] = *best_fit;
     remove_free_extent(offset, free_bytes);
     if (free_bytes > size) add_free_extent(offset + size, free_bytes - size);
@@ -113,13 +119,8 @@ class BufferPool::Arena {
     const MutexLock lock(mutex_);
     const size_t retained_end = recent_end_ + get_headroom_bytes(recent_end_);
     recent_end_ = 0;
-    const size_t touched_end = round_up(touched_end_, kHugePageBytes);
     resident_end_ = std::min(resident_end_, round_up(retained_end, kHugePageBytes));
-    for (const auto& [offset, size] : extents_by_offset_) {
-      const size_t start = round_up(std::max(offset, retained_end), kHugePageBytes);
-      const size_t end = std::min(round_down(offset + size, kHugePageBytes), touched_end);
-      if (start < end) madvise(base_ + start, end - start, MADV_DONTNEED);
-    }
+    release_free_pages(retained_end);
   }
 
   void release_shared_memory() {
@@ -134,6 +135,15 @@ class BufferPool::Arena {
   }
 
  private:
+  void release_free_pages(size_t min_offset) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    const size_t touched_end = round_up(touched_end_, kHugePageBytes);
+    for (const auto& [offset, size] : extents_by_offset_) {
+      const size_t start = round_up(std::max(offset, min_offset), kHugePageBytes);
+      const size_t end = std::min(round_down(offset + size, kHugePageBytes), touched_end);
+      if (start < end) madvise(base_ + start, end - start, MADV_DONTNEED);
+    }
+  }
+
   // After a failure, such as a limit on address space, the arena stays empty.
   void map_memory() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (capacity_bytes_ == 0) return;

@@ -18,7 +18,7 @@
 
 namespace epochstore::server {
 
-// The division of server_memory_bytes.
+// The most that each user may take of server_memory_bytes. The queues also share one MemoryBudget.
 struct Limits {
   explicit Limits(const Settings& settings)
       : store_bytes(settings.server_memory_bytes / 2),
@@ -53,6 +53,8 @@ struct ServerContext {
   const size_t link_server_count = 1;  // The servers that share this one's link, itself included.
   const Limits limits{settings};
   const Timeouts timeouts{settings};
+  MemoryBudget& memory = store.get_memory_budget();
+  MemoryBudget::Charge unflushed_charge{&memory};
   ClusterState cluster{id};
   StateRecorder recorder{store, cluster, id};
   FreedViews freed_views{store};
@@ -89,6 +91,7 @@ struct ServerContext {
   // Called after the store's buffered bytes have changed. Writes and batch streams fill the same
   // buffer, so on a slow disk the class with a higher limit would starve the other.
   void update_inbound_limits() {
+    unflushed_charge.set_size(store.get_buffered_bytes());
     const size_t free_bytes =
         max_unflushed_bytes - std::min(max_unflushed_bytes, store.get_buffered_bytes());
     // Where writers cannot skip a slow server, it alone sets the duration of a checkpoint.

@@ -59,6 +59,7 @@ class SegmentStore final : public Store {
   }
 
   bool is_recovery_durable() const override { return context_.recovery_sync_status.is_ok(); }
+  MemoryBudget& get_memory_budget() override { return context_.memory; }
 
   Status append_batch(const Batch& batch) override {
     Status status = pending_.append_batch(batch);

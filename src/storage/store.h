@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "runtime/disk/disk.h"
-#include "runtime/runtime.h"
+#include "runtime/memory_budget.h"
 #include "storage/api/metadata_store.h"
 #include "storage/api/read_store.h"
 #include "storage/api/replica_store.h"
@@ -30,6 +30,8 @@ class Store : public WriteStore,
   // False from a failed sync in open() until a repetition has succeeded. Meanwhile the data is
   // readable, but flushes fail, and neither get_durable_digest() nor the metadata need be durable.
   virtual bool is_recovery_durable() const = 0;
+  // Of the store's buffers and its user's queues. Near its capacity, the caches shrink.
+  virtual MemoryBudget& get_memory_budget() = 0;
   // For a graceful shutdown: makes all pending batches and replica states durable.
   virtual Task<Status> flush_all() = 0;
 };

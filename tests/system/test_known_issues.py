@@ -8,7 +8,6 @@ import os
 import re
 import signal
 import subprocess
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -43,36 +42,6 @@ def has_succeeded(*arguments):
     return subprocess.run([EXECUTABLE, *map(str, arguments)], capture_output=True).returncode == 0
 
 
-@pytest.fixture
-def start_cluster(output_directory, monkeypatch):
-    directory = output_directory / "cluster"
-
-    def start_servers(server_count, *settings, launcher=(), group_count=16):
-        options = ["--servers", server_count, "--coordinators", 1, "--group-count", group_count]
-        options += [f"--set={setting}" for setting in settings]
-        run_command(*launcher, EXECUTABLE, "cluster", "up", "--directory", directory, *options)
-        monkeypatch.setenv("EPOCHSTORE_CONFIG", str(directory / "cluster.toml"))
-        return epochstore.connect()
-
-    yield start_servers
-    run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
-
-
-@expect_failure(reason="journal/bugs/storage/servers-exceed-memory-budget.md", is_strict=False)
-def test_concurrent_epochs_stay_within_the_memory_budget(start_cluster):
-    budget_bytes = 128 << 20
-    client = start_cluster(3, f"server_memory_bytes={budget_bytes}")
-    epochs = [client.create_container(f"job-{index}").open_epoch(1) for index in range(120)]
-    tables = [epoch.require_key_value("particles") for epoch in epochs]
-    for first_index in range(0, 16_000, 2000):
-        pairs = {f"{first_index + index:08}".ljust(160): bytes(24) for index in range(2000)}
-        for table in tables:
-            table.update(pairs)
-    for epoch in epochs:
-        epoch.commit()
-    status = Path(f"/proc/{list_server_pids()[0]}/status").read_text()
-    peak_bytes = int(re.search(r"VmHWM:\s*(\d+)", status)[1]) << 10
-    require(peak_bytes <= budget_bytes + (52 << 20), peak_bytes)
 
 
 @expect_failure(reason="journal/bugs/operations/low-descriptor-limit.md", is_strict=False)

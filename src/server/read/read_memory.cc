@@ -20,11 +20,11 @@ ReadMemory::ReadMemory(ServerContext& context, size_t budget_bytes, std::string_
     : context_(context),
       budget_bytes_(budget_bytes),
       gauge_name_(gauge_name),
-      small_reads_(context.runtime, budget_bytes / 2),
-      ordinary_pool_(context.runtime, budget_bytes),
-      large_pool_(context.runtime, budget_bytes),
-      large_values_(context.runtime, budget_bytes / 2),
-      work_(context.runtime, budget_bytes) {}
+      small_reads_(context.runtime, budget_bytes / 2, &context.memory),
+      ordinary_pool_(context, budget_bytes),
+      large_pool_(context, budget_bytes),
+      large_values_(context.runtime, budget_bytes / 2, &context.memory),
+      work_(context.runtime, budget_bytes, &context.memory) {}
 
 Task<Result<ReadMemory::Reservation>> ReadMemory::reserve_response(InboundConnection& connection,
                                                                    ContainerId container,
@@ -33,27 +33,34 @@ Task<Result<ReadMemory::Reservation>> ReadMemory::reserve_response(InboundConnec
     release_sent_responses(queue->second);
   }
   const size_t max_small_bytes = std::min(budget_bytes_ / 128, kMaxSmallReadBytes);
-  Reservation reservation{.includes_work = cost.response_bytes <= max_small_bytes &&
+  Reservation reservation{.container = container,
+                          .includes_work = cost.response_bytes <= max_small_bytes &&
                                            cost.work_bytes <= budget_bytes_ / 8};
   reservation.connection_permits.push_back(
       co_await connection.read_memory.acquire_permit(cost.response_bytes));
-  std::vector<Semaphore::Permit>& permits = reservation.shared_permits;
   if (reservation.includes_work) {
-    permits.push_back(co_await small_reads_.acquire_permit(cost.response_bytes + cost.work_bytes));
+    reservation.shared_permits.push_back(
+        co_await small_reads_.acquire_permit(cost.response_bytes + cost.work_bytes));
   } else {
     Pool& pool = is_large(cost.response_bytes) ? large_pool_ : ordinary_pool_;
     const Semaphore::Permit turn = co_await connection.read_admission.acquire_permit();
-    const bool is_slow = context_.runtime.get_time() < connection.slow_reader_end_time;
-    for (Budget* const budget : std::array{&pool.slow_share, &pool.responses}) {
-      if (budget == &pool.slow_share && !is_slow) continue;
-      const std::shared_ptr<Semaphore> admission = get_admission(*budget, container);
-      const Semaphore::Permit container_turn = co_await admission->acquire_permit();
-      if (connection.is_closed()) co_return make_closed_error();
-      permits.push_back(co_await budget->memory.acquire_permit(cost.response_bytes));
-    }
+    co_await acquire_pool_memory(pool, connection, reservation, cost.response_bytes);
   }
   if (connection.is_closed()) co_return make_closed_error();
   co_return reservation;
+}
+
+Task<> ReadMemory::acquire_pool_memory(Pool& pool, const InboundConnection& connection,
+                                       Reservation& reservation, size_t byte_count) {
+  const bool is_slow = context_.runtime.get_time() < connection.slow_reader_end_time;
+  for (Budget* const budget : std::array{&pool.slow_share, &pool.responses}) {
+    if (budget == &pool.slow_share && !is_slow) continue;
+    const std::shared_ptr<Semaphore> admission = get_admission(*budget, reservation.container);
+    const Semaphore::Permit container_turn = co_await admission->acquire_permit();
+    if (connection.is_closed()) co_return;
+    reservation.shared_permits.push_back(co_await budget->memory.acquire_permit(byte_count));
+  }
+  reservation.is_large = &pool == &large_pool_;
 }
 
 std::shared_ptr<Semaphore> ReadMemory::get_admission(Budget& budget, ContainerId container) const {
@@ -70,10 +77,16 @@ Task<std::optional<Semaphore::Permit>> ReadMemory::reserve_work(const Reservatio
   co_return co_await work_.acquire_permit(byte_count);
 }
 
+// The largest values and chunks take turns in one pool. A read that is in that pool already must
+// not wait for it, nor for a permit that its waiters hold.
 Task<> ReadMemory::reserve_large_values(InboundConnection& connection, Reservation& reservation,
                                         size_t byte_count) {
-  reservation.connection_permits.push_back(
-      co_await connection.large_value_memory.acquire_permit(byte_count));
+  if (!reservation.is_large) {
+    reservation.connection_permits.push_back(
+        co_await connection.large_value_memory.acquire_permit(byte_count));
+    if (is_large(byte_count))
+      co_return co_await acquire_pool_memory(large_pool_, connection, reservation, byte_count);
+  }
   reservation.shared_permits.push_back(co_await large_values_.acquire_permit(byte_count));
 }
 
@@ -105,7 +118,9 @@ void ReadMemory::release_sent_responses(SendQueue& queue) {
   while (!queue.responses.empty() &&
          queue.held_bytes - queue.responses.front().byte_count >= queued_bytes) {
     queue.held_bytes -= queue.responses.front().byte_count;
-    if (queue.responses.front().is_slow) slow_bytes_ -= queue.responses.front().byte_count;
+    if (queue.responses.front().is_slow) {
+      slow_memory_.set_size(slow_memory_.get_size() - queue.responses.front().byte_count);
+    }
     queue.responses.pop_front();
   }
   EPOCHSTORE_CHECK(!queue.responses.empty() || queue.held_bytes == 0);
@@ -133,11 +148,12 @@ void ReadMemory::move_slow_responses(SendQueue& queue) {
   queue.connection->slow_reader_end_time = queue.progress_time + context_.settings.lag_timeout;
   for (UnsentResponse& response : queue.responses) {
     if (response.is_slow) continue;
-    if (slow_bytes_ != 0 && slow_bytes_ + response.byte_count > budget_bytes_) return;
+    const size_t slow_bytes = slow_memory_.get_size();
+    if (slow_bytes != 0 && slow_bytes + response.byte_count > budget_bytes_) return;
     context_.increment_metric("slow_read_responses_total");
-    slow_bytes_ += response.byte_count;
     response.is_slow = true;
     response.reservation.shared_permits.clear();
+    slow_memory_.set_size(slow_bytes + response.byte_count);
   }
 }
 
@@ -191,7 +207,7 @@ void ReadMemory::close_excess_slow_connections() {
         make_error(ErrorCode::kUnavailable,
                    "the reader receives a response of {} bytes too slowly, and other slow readers "
                    "hold {} bytes",
-                   response.byte_count, slow_bytes_));
+                   response.byte_count, slow_memory_.get_size()));
   }
 }
 

@@ -28,7 +28,9 @@ class ReadMemory {
   struct Reservation {
     std::vector<Semaphore::Permit> connection_permits;
     std::vector<Semaphore::Permit> shared_permits;
+    ContainerId container;
     bool includes_work = false;
+    bool is_large = false;  // It has a permit of `large_pool_`.
   };
 
   // `gauge_name` is a literal, under which the unsent bytes are reported.
@@ -52,7 +54,7 @@ class ReadMemory {
     size_t byte_count = 0;
     Reservation reservation;
     Time queue_time;
-    bool is_slow = false;  // It counts in `slow_bytes_`, and has no shared permit.
+    bool is_slow = false;  // It counts in `slow_memory_`, and has no shared permit.
   };
   struct SendQueue {
     std::shared_ptr<InboundConnection> connection;
@@ -71,13 +73,16 @@ class ReadMemory {
   };
   // The memory for one size class of responses.
   struct Pool {
-    Pool(Runtime& runtime, size_t byte_count)
-        : responses{{runtime, byte_count}}, slow_share{{runtime, byte_count / 2}} {}
+    Pool(ServerContext& context, size_t byte_count)
+        : responses{{context.runtime, byte_count, &context.memory}},
+          slow_share{{context.runtime, byte_count / 2}} {}
 
     Budget responses;
     Budget slow_share;  // A slow reader acquires it first.
   };
 
+  Task<> acquire_pool_memory(Pool& pool, const InboundConnection& connection,
+                             Reservation& reservation, size_t byte_count);
   std::shared_ptr<Semaphore> get_admission(Budget& budget, ContainerId container) const;
   void release_sent_responses(SendQueue& queue);
   void check_acknowledged_bytes(SendQueue& queue) const;
@@ -97,7 +102,7 @@ class ReadMemory {
   // These two are acquired while one of the above is held; a second permit of it could deadlock.
   Semaphore large_values_;
   Semaphore work_;
-  size_t slow_bytes_ = 0;
+  MemoryBudget::Charge slow_memory_{&context_.memory};
   std::map<uint64_t /*connection id*/, SendQueue> queues_;
   Duration poll_delay_{};
   std::unique_ptr<Timer> poll_timer_;

@@ -406,6 +406,7 @@ Task<> ReadService::read_large_values(const wire::ReadRequest& request, int firs
     }
   }
   co_await memory_.reserve_large_values(scope.connection, scope.reservation, total_bytes);
+  if (scope.connection.is_closed()) co_return;
   std::vector<Result<RegionData>> values = co_await wait_for_all(std::move(reads));
   for (size_t index = 0; index < values.size(); ++index) {
     results[offsets[index]] = std::move(values[index]);

@@ -79,11 +79,13 @@ void PieceMemory::admit_waiters() {
     if (is_budget_full && !needs_probe) continue;
     ReservationPointer reservation(nullptr, {this});
     if (!is_budget_full) {
-      reservation.reset(&reservations_.emplace_back(Reservation{.sender = waiter->sender,
-                                                                .container = waiter->container,
-                                                                .byte_count = waiter->byte_count,
-                                                                .start_time = now_,
-                                                                .is_slow = is_slow_write}));
+      reservation.reset(&reservations_.emplace_back(
+          Reservation{.sender = waiter->sender,
+                      .container = waiter->container,
+                      .byte_count = waiter->byte_count,
+                      .start_time = now_,
+                      .charge = MemoryBudget::Charge(&context_.memory, waiter->byte_count),
+                      .is_slow = is_slow_write}));
     }
     answers.emplace_back(std::move(waiter->on_reservation), std::move(reservation));
     waiters_.erase(waiter);
@@ -131,7 +133,8 @@ bool PieceMemory::has_room(bool is_slow, const Waiter& waiter) const {
   // A large job's writes take turns and end together, so a small job would wait for all of them.
   const bool may_use_reserve = !is_slow && container_bytes <= context_.limits.write_bytes;
   const size_t budget_bytes = (is_slow ? 2 : may_use_reserve ? 5 : 4) * context_.limits.write_bytes;
-  return used_bytes == 0 || used_bytes + waiter.byte_count <= budget_bytes;
+  return (used_bytes == 0 || used_bytes + waiter.byte_count <= budget_bytes) &&
+         context_.memory.can_admit(waiter.byte_count, used_bytes, budget_bytes);
 }
 
 bool PieceMemory::reclaim_memory(bool for_slow_write, double min_seconds_per_byte) {
@@ -153,7 +156,8 @@ bool PieceMemory::reclaim_memory(bool for_slow_write, double min_seconds_per_byt
     sender.competitor_seconds_per_byte =
         std::min(sender.competitor_seconds_per_byte, min_seconds_per_byte);
     reservation.is_revoked = true;
-    reservation.pieces.clear();
+    reservation.payload = {};
+    reservation.charge.set_size(0);
   }
   return has_stalled_sender;
 }

@@ -18,7 +18,8 @@ class PieceMemory {
     ContainerId container;
     size_t byte_count = 0;
     Time start_time;
-    BufferList pieces;
+    MemoryBudget::Charge charge;
+    Buffer payload;  // Allocated with the first piece.
     size_t piece_bytes = 0;
     bool is_slow = false;     // It counts against the budget of the slow writes.
     bool is_revoked = false;  // It holds no memory any more, and the sender must repeat the write.

@@ -115,7 +115,7 @@ void WriteCredit::record_retransmissions(uint64_t connection_id, size_t byte_cou
 
 Result<std::optional<Buffer>> WriteCredit::add_piece(uint64_t connection_id,
                                                      const wire::WriteRequest& request,
-                                                     Buffer piece) {
+                                                     const Buffer& piece) {
   Sender& sender = *get_sender(connection_id);
   const Time now = context_.runtime.get_time();
   if (sender.reservation && sender.reservation->is_revoked) {
@@ -135,14 +135,14 @@ Result<std::optional<Buffer>> WriteCredit::add_piece(uint64_t connection_id,
                       piece.size(), request.piece_offset(), request.write_bytes());
   }
   context_.increment_metric("write_pieces_total");
+  // From the pool, like a received frame, so that the disk can write from it.
+  if (write->piece_bytes == 0)
+    write->payload = context_.runtime.get_buffer_pool().allocate(write->byte_count);
+  std::copy_n(piece.data(), piece.size(), write->payload.data() + write->piece_bytes);
   write->piece_bytes += piece.size();
-  write->pieces.push_back(std::move(piece));
   if (write->piece_bytes < request.write_bytes()) return std::optional<Buffer>();
 
-  // From the pool, like a received frame, so that the disk can write from it.
-  const Buffer payload = context_.runtime.get_buffer_pool().allocate(write->piece_bytes);
-  char* output = payload.data();
-  for (const Buffer& part : write->pieces) output = std::copy_n(part.data(), part.size(), output);
+  const Buffer payload = std::move(write->payload);
   sender.reservation.reset();
   sender.update_rate(now);
   return std::optional(payload);

@@ -26,7 +26,7 @@ class WriteCredit {
   void record_retransmissions(uint64_t connection_id, size_t byte_count);
   // Returns the whole payload once `piece` completes it.
   Result<std::optional<Buffer>> add_piece(uint64_t connection_id, const wire::WriteRequest& request,
-                                          Buffer piece);
+                                          const Buffer& piece);
   // While the disk is behind, delays the acknowledgement of a write that had no grant.
   Task<> wait_for_disk(uint64_t connection_id);
   size_t get_max_uncredited_bytes() const;

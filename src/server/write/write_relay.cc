@@ -49,6 +49,7 @@ Task<> WriteRelay::relay_batches(const wire::WriteRequest& request,
   size_t byte_count = 0;
   for (const Batch& batch : batches) byte_count += batch.bytes.size();
   relaying_bytes_ += byte_count;
+  const MemoryBudget::Charge charge(&context_.memory, byte_count);
   const std::vector<bool> is_refused = find_refused_batches(response, batches.size());
   std::vector<Task<wire::Relay>> sends;
   for (const wire::Relay& requested : request.relays()) {

@@ -40,7 +40,8 @@ class FragmentLoader {
 
   // Even with the minimum, the loads of several small records share their requests.
   Semaphore make_semaphore() const {
-    return {context_.runtime, std::max(context_.options.memory_bytes / 16, uint64_t{16} << 10)};
+    return {context_.runtime, std::max(context_.options.memory_bytes / 16, uint64_t{16} << 10),
+            &context_.memory};
   }
 
   StoreContext& context_;

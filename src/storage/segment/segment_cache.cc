@@ -26,9 +26,18 @@ void SegmentCache::insert_value(const CacheKey& key, CacheValue value, size_t me
 void SegmentCache::Reservation::set_size(uint64_t byte_count) {
   if (byte_count == byte_count_) return;
   cache_.reserved_bytes_ += byte_count - std::exchange(byte_count_, byte_count);
-  cache_.capacity_bytes_ = cache_.max_capacity_bytes_ -
-                           std::min(cache_.reserved_bytes_, cache_.get_max_reserved_bytes());
-  cache_.evict_excess();
+  cache_.update_capacity();
+}
+
+void SegmentCache::set_ceded_bytes(uint64_t byte_count) {
+  ceded_bytes_ = byte_count;
+  update_capacity();
+}
+
+void SegmentCache::update_capacity() {
+  capacity_bytes_ =
+      max_capacity_bytes_ - std::min(reserved_bytes_ + ceded_bytes_, max_capacity_bytes_ / 8 * 7);
+  evict_excess();
 }
 
 void SegmentCache::evict_excess() {

@@ -59,7 +59,13 @@ class SegmentCache {
   uint64_t get_capacity_bytes() const { return capacity_bytes_; }
   uint64_t get_reserved_bytes() const { return reserved_bytes_; }
   // Larger reservations lower the capacity no further.
-  uint64_t get_max_reserved_bytes() const { return max_capacity_bytes_ / 8 * 7; }
+  uint64_t get_max_reserved_bytes() const {
+    return subtract_saturating(max_capacity_bytes_ / 8 * 7, ceded_bytes_);
+  }
+  // Lowers the capacity like a reservation, and also leaves less for those.
+  void set_ceded_bytes(uint64_t byte_count);
+  uint64_t get_ceded_bytes() const { return ceded_bytes_; }
+  uint64_t get_memory_bytes() const;
 
   // Memory outside the cache that lowers its capacity, down to an eighth. The cache outlives it.
   class Reservation {
@@ -103,13 +109,14 @@ class SegmentCache {
 
   Queue& get_queue(CacheKind kind);
   Queue& choose_eviction_queue();
+  void update_capacity();
   void evict_excess();
-  uint64_t get_memory_bytes() const;
   void erase_item(std::list<Item>::iterator item);
 
   const uint64_t max_capacity_bytes_;
   uint64_t capacity_bytes_ = max_capacity_bytes_;
   uint64_t reserved_bytes_ = 0;
+  uint64_t ceded_bytes_ = 0;
   double& memory_gauge_;
   Queue directories_;
   Queue index_blocks_;

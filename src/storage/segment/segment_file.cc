@@ -35,10 +35,12 @@ SegmentFile::SegmentFile(StoreContext& context, SegmentPosition position, IoClas
       preallocation_(context.space, [this] {
         if (!is_allocating_ && !is_finishing_) tasks_.spawn(release_preallocation());
       }) {
+  ++context_.open_segment_count;
   tasks_.spawn(create_file());
 }
 
 SegmentFile::~SegmentFile() {
+  --context_.open_segment_count;
   context_.space.remove_buffered_bytes(io_class_, buffered_bytes_);
   if (buffered_bytes_ != 0 && context_.on_drain) context_.on_drain();
 }
@@ -56,8 +58,12 @@ void SegmentFile::append_bytes(std::string_view bytes) {
   while (!bytes.empty()) {
     if (staging_.empty()) {
       // The buffer grows with the file, so that a small epoch stays cheap.
-      staging_ = context_.runtime.get_buffer_pool().allocate_aligned(std::clamp(
-          round_up(size_ + bytes.size(), kDiskBlockBytes), kMinStagingBytes, kMaxWriteBytes));
+      const size_t share_bytes =
+          context_.memory.get_capacity_bytes() / 8 / context_.open_segment_count;
+      staging_ = context_.runtime.get_buffer_pool().allocate_aligned(
+          std::clamp(round_up(std::min(size_ + bytes.size(), share_bytes), kDiskBlockBytes),
+                     kMinStagingBytes, kMaxWriteBytes));
+      staging_charge_.set_size(staging_.size());
     }
     const size_t count = std::min(bytes.size(), staging_.size() - staged_bytes_);
     std::copy_n(bytes.data(), count, staging_.data() + staged_bytes_);
@@ -228,6 +234,7 @@ Task<Status> SegmentFile::wait_for_capacity() {
 Task<Status> SegmentFile::finish() {
   submit_whole_blocks();
   staging_ = {};
+  staging_charge_.set_size(0);
   is_finishing_ = true;
   while (buffered_bytes_ != 0 || !is_created_ || is_allocating_) co_await progress_.wait();
   if (is_preallocated_ && !has_failed()) {

@@ -60,6 +60,7 @@ class SegmentFile {
   uint64_t size_ = 0;
   Buffer staging_;  // Starts at a block boundary, `staged_bytes_` before the end of the data.
   size_t staged_bytes_ = 0;
+  MemoryBudget::Charge staging_charge_{&context_.memory};
   Write next_write_;  // The blocks before `staging_` that are not yet submitted.
   std::unique_ptr<Timer> staging_timer_;
 

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "runtime/disk/read_retry.h"
+#include "runtime/process_limits.h"
 #include "storage/format/index_copy_format.h"
 
 namespace epochstore::storage {
@@ -62,7 +63,33 @@ SegmentReader::SegmentReader(StoreContext& context)
     : context_(context),
       cache_(context.options.memory_bytes / 4 * 3,
              context.runtime.get_metrics().get_series("storage_index_memory_bytes")),
-      shared_read_count_(context.runtime.get_metrics().get_series("storage_shared_reads_total")) {}
+      shared_read_count_(context.runtime.get_metrics().get_series("storage_shared_reads_total")) {
+  // An ordinary checkpoint or restart stays below this, and keeps the whole cache.
+  const size_t min_bytes = context.memory.get_capacity_bytes() / 8 * 5;
+  context.memory.set_peak_handler(
+      min_bytes, [this, min_bytes](size_t peak_bytes) { cede_memory(peak_bytes - min_bytes); });
+}
+
+void SegmentReader::cede_memory(size_t byte_count) {
+  constexpr size_t kMinTrimBytes = size_t{8} << 20;  // A trim visits the whole heap.
+  read_ahead_.yield_to_cache(subtract_saturating(byte_count, cache_.get_ceded_bytes()));
+  cache_.set_ceded_bytes(byte_count);
+  context_.runtime.get_metrics().set_gauge("storage_ceded_cache_bytes",
+                                           static_cast<double>(byte_count));
+  if (byte_count >= trimmed_bytes_ + kMinTrimBytes) trim_heap();
+  if (byte_count >= kMinTrimBytes) return;
+  trimmed_bytes_ = 0;
+  trim_timer_.reset();
+}
+
+// It repeats, since new allocations spread over the freed blocks and make their pages resident
+// again.
+void SegmentReader::trim_heap() {
+  constexpr auto kTrimInterval = std::chrono::seconds(1);
+  release_freed_memory();
+  trimmed_bytes_ = cache_.get_ceded_bytes();
+  trim_timer_ = context_.runtime.start_timer(kTrimInterval, [this] { trim_heap(); });
+}
 
 Status SegmentReader::report_corruption(const Segment& segment, uint64_t offset,
                                         std::string_view cause) const {

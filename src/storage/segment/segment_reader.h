@@ -88,6 +88,9 @@ class SegmentReader final : public SegmentLoader {
     uint64_t checksum = 0;  // Payloads have none: their pieces are verified at each use.
   };
 
+  // Returns `byte_count` of the cache's capacity to the kernel, for the users of the memory budget.
+  void cede_memory(size_t byte_count);
+  void trim_heap();
   Task<Result<CacheValue>> load_range(const Segment& segment, CacheRequest request);
   Task<Result<Buffer>> load_bytes(const Segment& segment, CacheRequest request);
   Task<> fill_cache(CacheKey key, size_t memory_bytes, Task<Result<CacheValue>> loader);
@@ -111,10 +114,12 @@ class SegmentReader final : public SegmentLoader {
   // Concurrent misses on one value share one read.
   std::map<CacheKey, std::vector<Callback<Result<CacheValue>>>> waiters_;
   size_t loading_bytes_ = 0;
+  size_t trimmed_bytes_ = 0;  // What the cache had ceded at the last trim_heap().
+  std::unique_ptr<Timer> trim_timer_;
   std::array<Semaphore, 2> overlay_memory_{
-      {{context_.runtime, context_.options.memory_bytes / 16},
-       {context_.runtime, context_.options.memory_bytes / 16}}};
-  Semaphore listing_memory_{context_.runtime, context_.options.memory_bytes / 4};
+      {{context_.runtime, context_.options.memory_bytes / 16, &context_.memory},
+       {context_.runtime, context_.options.memory_bytes / 16, &context_.memory}}};
+  Semaphore listing_memory_{context_.runtime, context_.options.memory_bytes / 4, &context_.memory};
   FragmentReadAhead read_ahead_{context_, *this, cache_};
   TaskScope tasks_;
 };

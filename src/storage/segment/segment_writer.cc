@@ -29,6 +29,7 @@ void SegmentWriter::plan_index_space() {
 void SegmentWriter::index_verbatim_batch(const NumberedBatch& batch, uint64_t offset) {
   index_batch(batch, offset, index_, batch_table_);
   batch_table_bytes_ += sizeof(StoredBatch);
+  index_charge_.set_size(get_index_bytes());
   chain_.add_batch(batch);
   plan_index_space();
 }
@@ -87,6 +88,7 @@ void SegmentWriter::add_packed_batches(std::span<const NumberedBatch> batches) {
   const Buffer payloads = pack_batches(batches, file_.get_size() + kFramePrefixBytes, index_,
                                        batch_table_, context_.runtime.get_buffer_pool());
   plan_index_space();
+  index_charge_.set_size(get_index_bytes());
   if (payloads.empty()) return;
   if (payloads.size() < kMinZeroCopyBytes)
     return append_frame(FrameType::kPayloads, payloads.view());
@@ -121,11 +123,13 @@ Task<> SegmentWriter::append_index(std::function<bool()> should_yield) {
   get_segment()->get_index_copy().set_planned_bytes(round_up(
       std::min(get_segment()->get_index_bytes(), index_.estimate_copy_bytes()), kDiskBlockBytes));
   index_ = {};
+  index_charge_.set_size(batch_table_bytes_);
   file_.append_bytes(
       std::string(round_up(file_.get_size(), kDiskBlockBytes) - file_.get_size(), '\0'));
 }
 
 void SegmentWriter::add_record(std::string_view sort_key, const Record& record, RecordForm form) {
+  index_charge_.set_size(get_index_bytes());
   if (form == RecordForm::kContinuation) return file_.append_bytes(record.payload);
   if (form == RecordForm::kHeader) {
     const PayloadHeader header = decode_payload_header(record.payload);
@@ -141,7 +145,7 @@ void SegmentWriter::add_record(std::string_view sort_key, const Record& record, 
 
 bool SegmentWriter::is_full() const {
   return file_.get_size() + run_bytes_.size() >= file_.get_target_bytes() ||
-         index_.get_memory_bytes() + batch_table_bytes_ >= context_.get_max_entry_memory_bytes();
+         get_index_bytes() >= context_.get_max_entry_memory_bytes();
 }
 
 Task<Status> SegmentWriter::finish(std::function<bool()> should_yield) {

@@ -24,6 +24,7 @@ class SegmentWriter {
   void add_record(std::string_view sort_key, const Record& record,
                   RecordForm form = RecordForm::kWhole);
   bool is_full() const;
+  size_t get_index_bytes() const { return index_.get_memory_bytes() + batch_table_bytes_; }
   void record_result(const Status& status) { file_.record_result(status); }
   bool has_failed() const { return file_.has_failed(); }
   const std::shared_ptr<Segment>& get_segment() const { return file_.get_segment(); }
@@ -51,6 +52,7 @@ class SegmentWriter {
   IndexBuilder index_;
   BatchTable batch_table_;
   size_t batch_table_bytes_ = 0;  // In memory.
+  MemoryBudget::Charge index_charge_{&context_.memory};
   FrameChain chain_{get_segment()->info.id()};
   // Received batches that are adjacent in memory, until it is known how many follow.
   std::vector<NumberedBatch> run_batches_;

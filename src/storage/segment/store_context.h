@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "runtime/disk/disk_queue.h"
+#include "runtime/memory_budget.h"
 #include "storage/segment/space_account.h"
 #include "storage/segment/space_reserve.h"
 #include "storage/segment/spare_pool.h"
@@ -28,6 +29,8 @@ struct StoreContext {
   Runtime& runtime;
   Disk& disk;
   StoreOptions options;
+  // Below 1 MiB, a few disk blocks would fill it.
+  MemoryBudget memory{runtime, std::max(options.memory_bytes, uint64_t{1} << 20)};
   SegmentIdAllocator segment_ids;
   SpaceAccount space{disk, options};
   SpaceReserve reserve{runtime, disk, options, space};
@@ -36,6 +39,7 @@ struct StoreContext {
   Time earliest_punch_time = Time::min();  // ReplicaTable postpones it when punching holes fails.
   Time last_append_time = Time::min();     // Set by PendingBatches.
   Time shortage_end_time = Time::min();    // Set by an import that finds no space.
+  size_t open_segment_count = 0;           // Of the SegmentFiles.
   Callback<ReleasedFile> on_release;       // Empty while the store is being destroyed.
   SparePool spare_pool{runtime, disk, options, space, on_release};
   Callback<> on_drain;

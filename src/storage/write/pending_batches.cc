@@ -124,7 +124,7 @@ Status PendingBatches::append_batch(const Batch& batch) {
     const EpochKey key{header.container, header.epoch};
     Epoch& epoch = epochs_.at(key);
     prepare_writer(key, epoch, *group).add_received_batch(numbered_batch, batch);
-    if (epoch.writer->is_full()) close_segment(key, epoch);
+    close_full_segments(key, epoch);
     return {};
   }
   add_to_window(*group, numbered_batch);
@@ -213,7 +213,7 @@ SegmentWriter& PendingBatches::prepare_writer(const EpochKey& key, Epoch& epoch,
 void PendingBatches::write_verbatim(const EpochKey& key, Epoch& epoch, Group& group,
                                     const NumberedBatch& batch) {
   prepare_writer(key, epoch, group).add_batch(batch);
-  if (epoch.writer->is_full()) close_segment(key, epoch);
+  close_full_segments(key, epoch);
 }
 
 void PendingBatches::write_window_packed(const EpochKey& key, Epoch& epoch, Group& group) {
@@ -230,7 +230,7 @@ void PendingBatches::write_window_packed(const EpochKey& key, Epoch& epoch, Grou
     }
     prepare_writer(key, epoch, group).add_packed_batches(batches.first(batch_count));
     batches = batches.subspan(batch_count);
-    if (epoch.writer->is_full()) close_segment(key, epoch);
+    close_full_segments(key, epoch);
   }
 }
 
@@ -279,7 +279,22 @@ void PendingBatches::forget_part(GroupId id, Segment& segment, const BatchSectio
   table_.report_change(replica.container);
 }
 
+// An index stays in memory until its segment ends, so the open ones must leave most of the budget
+// to the queues.
+void PendingBatches::close_full_segments(const EpochKey& key, Epoch& epoch) {
+  if (epoch.writer->is_full()) return close_segment(key, epoch);
+  const size_t index_bytes = epoch.writer->get_index_bytes();
+  index_bytes_ += index_bytes - std::exchange(epoch.index_bytes, index_bytes);
+  while (index_bytes_ > context_.memory.get_capacity_bytes() / 4) {
+    auto& [largest_key, largest_epoch] = *std::ranges::max_element(
+        epochs_, {}, [](const auto& entry) { return entry.second.index_bytes; });
+    context_.count_event("storage_segments_closed_for_memory_total");
+    close_segment(largest_key, largest_epoch);
+  }
+}
+
 void PendingBatches::close_segment(const EpochKey& key, Epoch& epoch) {
+  index_bytes_ -= std::exchange(epoch.index_bytes, 0);
   closing_segments_[{key, epoch.writer->get_segment()->info.id()}];
   tasks_.spawn(finish_segment(key, std::move(epoch.writer)));
   epoch.close_timer.reset();
@@ -511,6 +526,7 @@ void PendingBatches::erase_groups(ReplicaId replica, EpochNumber first, EpochNum
         close_segment(epoch->first, epoch->second);
       }
     }
+    if (epoch->second.groups.empty()) index_bytes_ -= epoch->second.index_bytes;
     epoch = epoch->second.groups.empty() ? epochs_.erase(epoch) : std::next(epoch);
   }
 }

@@ -93,6 +93,7 @@ class PendingBatches {
     // The same by GroupId::value. Searching the tree costs more than a small record does.
     boost::unordered_flat_map<uint32_t, Group*> group_index;
     std::unique_ptr<SegmentWriter> writer;
+    size_t index_bytes = 0;  // Of `writer`, as counted in `index_bytes_`.
     uint32_t segment_count = 0;
     std::unique_ptr<Timer> close_timer;  // Set while `writer` has packed batches.
   };
@@ -118,6 +119,8 @@ class PendingBatches {
   void write_oldest_window();
   void write_expired_windows();
   uint64_t get_max_window_bytes() const;
+  // Follows each addition to the writer of `epoch`. It can also close those of other epochs.
+  void close_full_segments(const EpochKey& key, Epoch& epoch);
   void close_segment(const EpochKey& key, Epoch& epoch);
   Task<> finish_segment(EpochKey key, std::unique_ptr<SegmentWriter> writer);
 
@@ -131,6 +134,7 @@ class PendingBatches {
   std::deque<WindowStart> window_starts_;  // Ascending. A window may have ended early.
   size_t window_bytes_ = 0;                // The memory of all groups' windows.
   uint64_t window_disk_bytes_ = 0;         // What they will take on disk, with their index copies.
+  size_t index_bytes_ = 0;                 // The memory of all open writers' indexes.
   std::unique_ptr<Timer> window_timer_;
   TaskScope tasks_;
 };

@@ -76,6 +76,31 @@ class PendingBatchesTest : public ::testing::Test {
   uint64_t key_count_ = 0;
 };
 
+TEST_F(PendingBatchesTest, IndexesOfAllOpenEpochsShareOneLimit) {
+  constexpr EpochNumber kEpochCount = 40;
+  const std::vector<OwnedRecord> records(
+      500, {RecordKind::kPut, {5, 5}, std::string(1000, 'k'), {}, "v"});
+  const size_t capacity_bytes = store_->get_memory_budget().get_capacity_bytes();
+  size_t peak_bytes = 0;
+  store_->get_memory_budget().set_peak_handler(
+      0, [&](size_t byte_count) { peak_bytes = std::max(peak_bytes, byte_count); });
+  std::map<EpochNumber, Digest> digests;
+  for (uint32_t sequence = 0; sequence < 5; ++sequence) {
+    for (EpochNumber epoch = 1; epoch <= kEpochCount; ++epoch) {
+      const Batch batch = make_batch({kContainer, epoch, kReplica.group, {0, 1, sequence}}, records,
+                                     sequence * records.size());
+      digests[epoch].add_hash(batch.hash);
+      ASSERT_TRUE(store_->append_batch(batch).is_ok());
+      simulation_.run_for(10ms);
+    }
+  }
+  EXPECT_GT(peak_bytes, capacity_bytes / 8);
+  EXPECT_LT(peak_bytes, capacity_bytes / 2);
+  ASSERT_TRUE(simulation_.run_task(store_->flush_all()).is_ok());
+  for (const auto& [epoch, digest] : digests)
+    EXPECT_EQ(store_->get_durable_digest(kReplica, epoch), digest);
+}
+
 TEST_F(PendingBatchesTest, RebuildsAPackedBatchWithoutChecksumsFromEarlierReleases) {
   const std::string value(kMinChecksummedBytes, 'v');
   BatchBuilder builder;
