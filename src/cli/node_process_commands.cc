@@ -167,6 +167,11 @@ Status run_node_process(Session& session, const NodeOptions& options) {
   RETURN_IF_ERROR(config);
   RETURN_IF_ERROR(check_node_config(*config, options.node));
   RETURN_IF_ERROR(check_data_directory(*config, options.node));
+  if (const uint64_t limit = raise_descriptor_limit(); limit < kMinNodeDescriptorLimit) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the hard limit of `ulimit -n` is {}; a node needs at least {}", limit,
+                      kMinNodeDescriptorLimit);
+  }
   retain_freed_memory(config->settings.server_memory_bytes / 4);
   const SmallBlockCache small_block_cache;
   reserve_descriptor_table();

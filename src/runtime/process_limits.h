@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 // Settings that affect the whole process.
@@ -7,6 +8,13 @@ namespace epochstore {
 
 // Returns the soft RLIMIT_NOFILE.
 uint64_t get_descriptor_limit();
+
+// A node refuses to start with a lower RLIMIT_NOFILE.
+inline constexpr uint64_t kMinNodeDescriptorLimit = 64;
+// The part of a node's descriptor `limit` that its sockets leave to files.
+constexpr uint64_t get_reserved_descriptor_count(uint64_t limit) {
+  return std::min<uint64_t>(limit / 2, 1024);
+}
 
 // Returns the soft RLIMIT_AS.
 uint64_t get_address_space_limit();

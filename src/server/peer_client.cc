@@ -119,7 +119,8 @@ PeerClient::Peer& PeerClient::connect_peer(ServerId server) {
       PeerConnection::Handlers{
           .connect = connect,
           .on_close = [this, server](const Status& reason) { close_peer(server, reason); },
-          .target_index = server.value});
+          .target_index = server.value,
+          .carries_data = true});
   return peer;
 }
 

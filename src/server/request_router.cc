@@ -54,7 +54,13 @@ void RequestRouter::accept_connection(std::unique_ptr<Connection> transport) {
   connection->channel = std::make_unique<Channel>(
       context_.runtime, std::move(transport), context_.settings, std::move(handlers), &ping_pacer_);
   connection->channel->set_node_index(context_.id.value);
+  connection->channel->set_busy_check([this, id] { return is_busy(*connections_.at(id)); });
   connections_[id] = std::move(connection);
+}
+
+bool RequestRouter::is_busy(const InboundConnection& connection) const {
+  return connection.backlog_bytes != 0 || connection.channel->get_queued_bytes() != 0 ||
+         writes_.expects_frame(connection.id) || replication_.has_transfer(connection.id);
 }
 
 void RequestRouter::close_connection(uint64_t connection_id) {

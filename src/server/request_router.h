@@ -43,6 +43,8 @@ class RequestRouter {
 
  private:
   void accept_connection(std::unique_ptr<Connection> transport);
+  // Whether closing the connection would discard work in progress.
+  bool is_busy(const InboundConnection& connection) const;
   void close_connection(uint64_t connection_id);
   Task<> serve_request(std::shared_ptr<InboundConnection> connection, Envelope request);
   Task<Result<Reply>> execute_request(InboundConnection& connection, Envelope& request);

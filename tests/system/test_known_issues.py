@@ -5,7 +5,6 @@ A test that measures a time or a size may pass by chance, and is not strict.
 
 import json
 import os
-import re
 import signal
 import subprocess
 
@@ -40,20 +39,6 @@ def list_server_pids():
 
 def has_succeeded(*arguments):
     return subprocess.run([EXECUTABLE, *map(str, arguments)], capture_output=True).returncode == 0
-
-
-
-
-@expect_failure(reason="journal/bugs/operations/low-descriptor-limit.md", is_strict=False)
-def test_servers_commit_with_few_descriptors(start_cluster):
-    start_cluster(3, launcher=("prlimit", "--nofile=96"))
-    client = epochstore.connect(unreachable_timeout=5)
-    try:
-        for index in range(100):
-            with client.create_container(str(index)).open_epoch(1) as epoch:
-                epoch.require_key_value("table")["key"] = os.urandom(500_000)
-    except epochstore.Error as error:
-        require(False, error)
 
 
 @expect_failure(reason="journal/bugs/coordinators/restarted-majority-hides-killed-rank.md")

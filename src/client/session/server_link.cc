@@ -24,7 +24,8 @@ ServerLink::ServerLink(Runtime& runtime, const Settings& settings, ClusterMonito
                [this, purpose](PeerHealth /*health*/) {
                  if (purpose == LinkPurpose::kWrite) monitor_.report_silent_server(server_);
                },
-           .target_index = server.value}) {}
+           .target_index = server.value,
+           .carries_data = true}) {}
 
 void ServerLink::call(wire::Message request, BufferList payload, wire::Message::BodyCase expected,
                       Callback<Response> on_response) {

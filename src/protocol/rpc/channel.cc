@@ -155,6 +155,7 @@ struct Channel::State : std::enable_shared_from_this<State> {
     ping_delay -= std::min(ping_delay, elapsed);
     announced_delay -= std::min(announced_delay, elapsed);
     const bool is_silent = received_bytes == previous_bytes &&
+                           !connection->is_waiting_for_descriptor() &&
                            std::max(ping_delay, announced_delay) == Duration::zero();
     silence = is_silent ? silence + elapsed : Duration::zero();
     if (silence > Duration::zero() && !std::exchange(is_ping_outstanding, true)) {
@@ -271,6 +272,10 @@ bool Channel::has_unread_input() const {
 
 void Channel::set_bulk(bool is_bulk) {
   if (state_->connection) state_->connection->set_bulk(is_bulk);
+}
+
+void Channel::set_busy_check(absl::AnyInvocable<bool() const> is_busy) {
+  if (state_->connection) state_->connection->set_busy_check(std::move(is_busy));
 }
 
 void Channel::close(const Status& reason) { state_->close(reason); }

@@ -55,14 +55,15 @@ class Channel {
   // Makes a message whose target_index differs from `index` close the connection. Its sender has
   // used an outdated address, and looks that up again only for a new connection.
   void set_node_index(uint32_t index);
-  void set_bulk(bool is_bulk);    // See Connection.
-  bool has_unread_input() const;  // Likewise.
+  void set_bulk(bool is_bulk);                                    // See Connection.
+  bool has_unread_input() const;                                  // Likewise.
+  void set_busy_check(absl::AnyInvocable<bool() const> is_busy);  // Likewise.
   // Closes the connection; `on_close` and the outstanding calls get `reason`.
   void close(const Status& reason);
 
   bool is_closed() const;
   // How long calls have been outstanding with no byte received; zero if none is outstanding.
-  // Time during which this process itself did not run is not counted.
+  // Time during which this process itself did not run, or had no descriptor, is not counted.
   Duration get_silence() const;
   // How long a peer that awaits a response has sent no frame, although it could have pinged.
   Duration get_caller_silence() const;

@@ -90,6 +90,7 @@ void PeerConnection::open_channel(wire::Message& first_message) {
                             },
                         .on_close = [this](const Status& reason) { handle_close(reason); },
                         .on_check = [this](Duration silence) { handle_silence(silence); }});
+  if (handlers_.carries_data) channel_->set_busy_check([this] { return has_calls(); });
 }
 
 void PeerConnection::record_contact() {

@@ -35,6 +35,7 @@ class PeerConnection {
     Callback<PeerHealth> on_silence;  // Silence has just made the peer kLagging or kSilent.
     // Sent with the first message of each connection; see Channel::set_node_index().
     std::optional<uint32_t> target_index;
+    bool carries_data = false;  // See Connection::set_busy_check().
   };
 
   PeerConnection(Runtime& runtime, const Settings& settings, const PeerTimeouts& timeouts,

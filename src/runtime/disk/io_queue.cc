@@ -3,7 +3,9 @@
 #include <liburing.h>
 #include <sys/epoll.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <numeric>
 
 #include "common/error.h"
 
@@ -37,7 +39,12 @@ int64_t run_blocking_request(const IoRequest& request) {
 
 }  // namespace
 
-IoQueue::IoQueue(EventLoop& loop, bool should_try_io_uring) : loop_(loop) {
+IoQueue::IoQueue(EventLoop& loop, bool should_try_io_uring, size_t max_file_count) : loop_(loop) {
+  const size_t total_depth = std::reduce(kLaneDepths.begin(), kLaneDepths.end());
+  for (size_t kind = 0; kind < lanes_.size(); ++kind) {
+    lanes_[kind].depth =
+        std::clamp<size_t>(kLaneDepths[kind] * max_file_count / total_depth, 1, kLaneDepths[kind]);
+  }
   if (!should_try_io_uring) return;
   auto ring = std::make_unique<io_uring>();
   if (io_uring_queue_init(kRingEntryCount, ring.get(), 0) != 0) return;
@@ -67,7 +74,7 @@ IoQueue::~IoQueue() {
 
 void IoQueue::submit_request(IoRequest request) {
   const auto kind = static_cast<size_t>(request.kind);
-  if (lanes_[kind].running_count < kLaneDepths[kind]) {
+  if (lanes_[kind].running_count < lanes_[kind].depth) {
     start_request(std::make_unique<IoRequest>(std::move(request)));
   } else {
     lanes_[kind].waiting_requests.push_back(std::move(request));

@@ -34,7 +34,8 @@ struct IoRequest {
 // requests in flight and drops all callbacks.
 class IoQueue final : EventHandler {
  public:
-  IoQueue(EventLoop& loop, bool should_try_io_uring);
+  // Each running request holds a file, and about `max_file_count` of them run at most.
+  IoQueue(EventLoop& loop, bool should_try_io_uring, size_t max_file_count);
   ~IoQueue() override;
 
   void submit_request(IoRequest request);
@@ -42,6 +43,7 @@ class IoQueue final : EventHandler {
 
  private:
   struct Lane {
+    size_t depth = 0;
     size_t running_count = 0;
     std::deque<IoRequest> waiting_requests;
   };

@@ -16,6 +16,7 @@
 #include "runtime/disk/data_directory.h"
 #include "runtime/disk/disk_quota.h"
 #include "runtime/disk/io_queue.h"
+#include "runtime/process_limits.h"
 
 namespace epochstore {
 namespace {
@@ -26,6 +27,16 @@ constexpr size_t kMaxUncheckedReadBytes = size_t{16} << 20;
 constexpr size_t kMaxTransferBytes = size_t{1} << 30;
 // Enough for the segments, index copies and manifest of a checkpoint.
 constexpr size_t kMinFreeInodeCount = 16;
+
+// The cache gets one half of the descriptors that remain for files. The running requests get the
+// other, since their files can have left the cache.
+size_t get_file_share() {
+  // The standard streams, the event loop, the listener, the locks, and the files of the threads.
+  constexpr uint64_t kFixedDescriptorCount = 24;
+  const uint64_t count = subtract_saturating(get_reserved_descriptor_count(get_descriptor_limit()),
+                                             kFixedDescriptorCount);
+  return std::clamp<size_t>(count / 2, 1, kMaxOpenFileCount);
+}
 
 Status make_file_error(int error_number, std::string_view operation, const std::string& name) {
   const Status status = make_system_error(error_number, fmt::format("{} {}", operation, name));
@@ -76,7 +87,7 @@ class SystemDisk final : public Disk {
         written_bytes_(metrics.get_series("disk_written_bytes_total")),
         read_bytes_(metrics.get_series("disk_read_bytes_total")),
         request_count_(metrics.get_series("disk_requests_total")),
-        io_queue_(loop, should_try_io_uring) {
+        io_queue_(loop, should_try_io_uring, max_file_count_) {
     metrics.set_gauge("disk_uses_io_uring", io_queue_.is_using_io_uring() ? 1 : 0);
   }
 
@@ -248,7 +259,7 @@ class SystemDisk final : public Disk {
     }
     if (descriptor < 0) return nullptr;
     lock_for_pending_writes(descriptor);
-    if (open_files_.size() >= kMaxOpenFileCount) close_file(open_files_.front().name);
+    if (open_files_.size() >= max_file_count_) close_file(open_files_.front().name);
     open_files_.push_back({name, std::make_shared<ScopedDescriptor>(descriptor)});
     file_positions_[name] = std::prev(open_files_.end());
     return open_files_.back().file;
@@ -342,6 +353,7 @@ class SystemDisk final : public Disk {
   double& written_bytes_;
   double& read_bytes_;
   double& request_count_;
+  const size_t max_file_count_ = get_file_share();
   std::list<CachedFile> open_files_;  // Least recently used first.
   std::unordered_map<std::string, std::list<CachedFile>::iterator> file_positions_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Expires for posted completions.

@@ -74,6 +74,13 @@ class Connection {
   virtual void set_payload_decoder(PayloadDecoder /*decoder*/) {}
   // For `on_frame`: the decoder's result, or nothing if it has not run for this frame.
   virtual std::any take_decoded_payload() { return {}; }
+  // Returns the buffer that a payload after `header` would be received into, or an empty one if any
+  // buffer will do.
+  virtual Buffer allocate_payload(std::string_view /*header*/, size_t /*byte_count*/) { return {}; }
+  // For a connection that carries data, before control returns to the event loop. At the descriptor
+  // limit, it then waits for a descriptor, and keeps it while `is_busy` returns true.
+  virtual void set_busy_check(absl::AnyInvocable<bool() const> /*is_busy*/) {}
+  virtual bool is_waiting_for_descriptor() const { return false; }
   // Meaningful on accepted connections.
   virtual const Principal& get_principal() const = 0;
 };

@@ -6,12 +6,13 @@
 
 namespace epochstore {
 
-// Connects and accepts TCP sockets. Near the descriptor limit it closes the accepted connection
-// that has been idle for longest; its client reconnects when it next needs it.
+// Connects and accepts TCP sockets. At the descriptor limit, a new connection replaces the least
+// recently active idle one, which is opened again when it is needed. If all are busy, it waits
+// (journal/design/descriptor-limit.md).
 class TcpNetwork final : public Network {
  public:
-  // A library leaves the limit unchanged, since its application may use select(). At the limit it
-  // closes its own least recently active connection, as it does at `max_socket_count`.
+  // A library leaves the limit unchanged, since its application may use select(). It treats
+  // `max_socket_count` like that limit.
   TcpNetwork(EventLoop& loop, KeyRing& key_ring, Metrics& metrics, BufferPool& buffer_pool,
              bool is_library, uint64_t max_socket_count, TransferThreads::Options thread_options);
 
@@ -28,16 +29,29 @@ class TcpNetwork final : public Network {
 
  private:
   class TcpListener;
+  struct ConnectAttempt {
+    std::weak_ptr<TcpSocket> socket;
+    std::string address;
+    SocketAddresses candidates;
+    Duration timeout{};
+  };
 
   // Tries `candidates` in order until one accepts the connection. An address whose packets are
   // dropped gives no error, so after `timeout` it goes last, and the next one gets longer.
-  void start_connecting(TcpSocket& socket, const std::string& address, SocketAddresses candidates,
-                        Duration timeout);
-  bool evict_idle_connection();
-  void make_room_for_socket();
+  void start_connecting(ConnectAttempt attempt);
+  // Returns false if that needs an eviction, or if there is no descriptor.
+  bool try_connect(const ConnectAttempt& attempt, bool ignores_limit);
+  void resume_attempts();
+  bool is_full() const { return context_.socket_count >= max_socket_count_; }
+  // Returns null if there is none.
+  TcpSocket* choose_evicted_socket(bool may_be_busy) const;
+  void evict_socket(TcpSocket& socket);
 
   SocketContext context_;
   double max_socket_count_ = 0;
+  std::list<ConnectAttempt> waiting_attempts_;
+  Time attempt_progress_time_;  // When the first of them became the first.
+  std::unique_ptr<Timer> attempt_timer_;
   Resolver resolver_{context_.loop};
 };
 

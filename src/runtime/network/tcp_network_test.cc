@@ -433,6 +433,57 @@ TEST_P(ProtectionTest, ReportsASendToAClosedPeerWithoutSigpipe) {
   EXPECT_EQ(wait_for_close(client).code(), ErrorCode::kUnavailable);
 }
 
+TEST_F(TcpNetworkTest, ConnectionWaitsWhileAllOthersAreBusy) {
+  client_ = *SystemRuntime::create(
+      {.credentials = credentials_, .is_library = true, .max_socket_count = 3});
+  const auto connect_for_data = [&](const bool& is_busy) -> Endpoint& {
+    Endpoint& endpoint = connect_client(get_address());
+    endpoint.connection->set_busy_check([&is_busy] { return is_busy; });
+    return endpoint;
+  };
+  const bool is_always_busy = true;
+  bool is_second_busy = true;
+  Endpoint& session = connect_client(get_address());
+  Endpoint& first = connect_for_data(is_always_busy);
+  Endpoint& second = connect_for_data(is_second_busy);
+  for (Endpoint* const endpoint : {&session, &first, &second})
+    ASSERT_TRUE(exchange_frame(*endpoint));
+
+  Endpoint& third = connect_for_data(is_always_busy);
+  ASSERT_TRUE(run_both_until(
+      [&] { return third.connection->is_waiting_for_descriptor() || accepted_.size() == 4; }));
+  for (Endpoint* const endpoint : {&session, &first, &second})
+    ASSERT_TRUE(exchange_frame(*endpoint));
+  EXPECT_TRUE(third.connection->is_waiting_for_descriptor());
+  is_second_busy = false;
+  EXPECT_TRUE(exchange_frame(third));
+  EXPECT_THAT(wait_for_close(second).message(), HasSubstr("evicted"));
+
+  // A connection without data does not wait, and ends the newest transfer.
+  EXPECT_TRUE(exchange_frame(connect_client(get_address())));
+  EXPECT_THAT(wait_for_close(third).message(), HasSubstr("evicted"));
+  EXPECT_TRUE(exchange_frame(session));
+  EXPECT_TRUE(exchange_frame(first));
+}
+
+TEST_F(TcpNetworkTest, ListenerEvictsTheNewestBusyConnectionAfterADelay) {
+  listener_.reset();
+  server_ = *SystemRuntime::create({.credentials = credentials_, .max_socket_count = 2});
+  listener_ = *server_->get_network().listen(get_address(), [&](auto accepted) {
+    accepted->set_busy_check([] { return true; });
+    accepted_.emplace_back(std::move(accepted), /*should_echo=*/true);
+  });
+  Endpoint& first = connect_client(get_address());
+  ASSERT_TRUE(exchange_frame(first));
+  Endpoint& second = connect_client(get_address());
+  ASSERT_TRUE(exchange_frame(second));
+  const Time start_time = client_->get_time();
+  EXPECT_TRUE(exchange_frame(connect_client(get_address())));
+  EXPECT_GE(client_->get_time() - start_time, std::chrono::seconds(1));
+  EXPECT_EQ(wait_for_close(second).code(), ErrorCode::kUnavailable);
+  EXPECT_TRUE(exchange_frame(first));
+}
+
 // The server runs in a child process, because a lowered hard limit cannot be raised again.
 TEST_F(TcpNetworkTest, EvictsIdleConnectionsAtTheDescriptorLimit) {
   listener_.reset();

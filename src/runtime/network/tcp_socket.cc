@@ -19,6 +19,8 @@ namespace epochstore {
 namespace {
 
 constexpr auto kHandshakeTimeout = std::chrono::seconds(20);
+// An accepted connection is not idle while it can be expected to send its first request.
+constexpr auto kFirstFrameTimeout = std::chrono::seconds(1);
 constexpr size_t kHandshakeReadBytes = 4096;
 // A ping waits behind the peer's own large frames, so their receiver shows that it is alive.
 constexpr auto kLivenessInterval = std::chrono::milliseconds(50);
@@ -98,6 +100,14 @@ class TcpSocket::Handle final : public Connection {
   }
   void set_payload_decoder(PayloadDecoder decoder) override { socket_->decode_payload_ = decoder; }
   std::any take_decoded_payload() override { return std::exchange(socket_->decoded_payload_, {}); }
+  Buffer allocate_payload(std::string_view header, size_t byte_count) override {
+    const PayloadAllocator& allocator = socket_->context_.payload_allocator;
+    return allocator ? allocator(header, byte_count) : Buffer();
+  }
+  void set_busy_check(absl::AnyInvocable<bool() const> is_busy) override {
+    socket_->is_busy_ = std::move(is_busy);
+  }
+  bool is_waiting_for_descriptor() const override { return socket_->is_waiting_for_descriptor_; }
   const Principal& get_principal() const override { return socket_->principal_; }
 
  private:
@@ -109,15 +119,31 @@ std::unique_ptr<Connection> TcpSocket::make_connection(std::shared_ptr<TcpSocket
 }
 
 TcpSocket::TcpSocket(SocketContext& context, Handshake::Role role, std::string peer_name)
-    : context_(context),
-      role_(role),
-      peer_name_(std::move(peer_name)),
-      timer_(context.loop.start_timer(kHandshakeTimeout, [this] {
-        fail({ErrorCode::kUnavailable, "the handshake timed out"});
-      })) {}
+    : context_(context), role_(role), peer_name_(std::move(peer_name)) {
+  start_handshake_timer();
+}
+
+void TcpSocket::start_handshake_timer() {
+  timer_ = context_.loop.start_timer(
+      kHandshakeTimeout, [this] { fail({ErrorCode::kUnavailable, "the handshake timed out"}); });
+}
+
+void TcpSocket::wait_for_descriptor() {
+  is_waiting_for_descriptor_ = true;
+  timer_.reset();
+}
+
+// An initiator without data can be a session with the coordinators, whose leases would expire.
+bool TcpSocket::is_idle(Time now) const {
+  if (role_ == Handshake::Role::kInitiator) return carries_data() && !is_busy_();
+  return (has_received_frame_ || now - attach_time_ >= kFirstFrameTimeout) &&
+         (!carries_data() || !is_busy_());
+}
 
 void TcpSocket::attach(ScopedDescriptor descriptor, Callback<int> on_connect) {
   if (is_closed_) return;
+  if (std::exchange(is_waiting_for_descriptor_, false)) start_handshake_timer();
+  attach_time_ = std::chrono::steady_clock::now();
   on_connect_ = std::move(on_connect);
   descriptor_ = std::move(descriptor);
   ++context_.socket_count;
@@ -265,7 +291,7 @@ void TcpSocket::advance_handshake(std::string_view input) {
   stream_ = std::make_unique<FrameStream>(
       descriptor_.get(), FrameDecoder(context_.buffer_pool, &context_.payload_allocator),
       protection, std::move(tls));
-  if (context_.can_evict_initiators && !activity_position_) {
+  if ((context_.can_evict_initiators || carries_data()) && !activity_position_) {
     activity_position_ = context_.evictable_sockets.insert(context_.evictable_sockets.end(), this);
   }
   timer_.reset();
@@ -353,6 +379,7 @@ void TcpSocket::handle_progress() {
   for (FrameStream::ReceivedFrame& frame : progress.frames) {
     if (is_closed_) return;
     ++context_.received_frames;
+    has_received_frame_ = true;
     has_bulk_input_ |= !frame.payload.empty();
     decoded_payload_ = std::move(frame.decoded_payload);
     handlers_.on_frame(frame.header, std::move(frame.payload));

@@ -52,6 +52,13 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   void set_connect_timeout(Duration timeout);
   // For an accepted socket: `callback` runs once, with whether the handshake succeeded.
   void set_handshake_callback(Callback<bool> callback) { on_handshake_ = std::move(callback); }
+  // Until the next attach(), the socket has no timeout.
+  void wait_for_descriptor();
+  bool is_closed() const { return is_closed_; }
+  bool carries_data() const { return is_busy_ != nullptr; }  // See Connection::set_busy_check().
+  // Whether closing the socket would discard no work in progress.
+  bool is_idle(Time now) const;
+  Time get_attach_time() const { return attach_time_; }
   // Closes the socket and reports `reason` from the event loop.
   void fail(const Status& reason);
   // Closes the socket; no callback follows.
@@ -74,6 +81,7 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   void handle_events(uint32_t epoll_events) override;
   // An initiator is never bulk, because its channel takes a late read for the peer's silence.
   bool is_bulk() const override { return has_bulk_input_ && role_ == Handshake::Role::kAcceptor; }
+  void start_handshake_timer();
   void finish_connecting();
   void close_descriptor();
   void start_handshake();
@@ -100,6 +108,10 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   ScopedDescriptor descriptor_;
   uint32_t epoll_events_ = 0;
   bool is_closed_ = false;
+  bool is_waiting_for_descriptor_ = false;
+  bool has_received_frame_ = false;
+  Time attach_time_;
+  absl::AnyInvocable<bool() const> is_busy_;
   std::optional<std::list<TcpSocket*>::iterator> activity_position_;
 
   std::unique_ptr<Handshake> handshake_;  // From the connection until the first `stream_`.

@@ -21,6 +21,9 @@ class ReplicationService {
   Result<Reply> handle_list_losses(const wire::ListLossesRequest& request) const;
   Result<Reply> handle_accept_loss(const wire::AcceptLossRequest& request);
 
+  bool has_transfer(uint64_t connection_id) const {
+    return streams_.lower_bound({connection_id, 0}) != streams_.lower_bound({connection_id + 1, 0});
+  }
   void remove_connection(uint64_t connection_id);
   // Called every heartbeat_interval.
   void expire_transfers();

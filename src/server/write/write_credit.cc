@@ -154,6 +154,12 @@ Task<> WriteCredit::wait_for_disk(uint64_t connection_id) {
                                                 TrafficClass::kClient, 0);
 }
 
+bool WriteCredit::expects_frame(uint64_t connection_id) const {
+  const auto sender = senders_.find(connection_id);
+  return sender != senders_.end() &&
+         (!sender->second->grants.empty() || sender->second->reservation);
+}
+
 size_t WriteCredit::get_max_uncredited_bytes() const {
   return std::min(kUncreditedWriteBytes,
                   context_.inbound_link.get_window_bytes() / std::max<size_t>(senders_.size(), 1));

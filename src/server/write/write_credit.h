@@ -29,6 +29,8 @@ class WriteCredit {
                                           const Buffer& piece);
   // While the disk is behind, delays the acknowledgement of a write that had no grant.
   Task<> wait_for_disk(uint64_t connection_id);
+  // Whether the sender has a grant, or has sent only a part of a write.
+  bool expects_frame(uint64_t connection_id) const;
   size_t get_max_uncredited_bytes() const;
   // Until a sender's next turn, the server's silence is no sign of a failure. With 100 senders,
   // their pings would outnumber their frames.

@@ -27,6 +27,7 @@ class WriteService {
   void record_retransmissions(uint64_t connection_id, size_t byte_count) {
     credit_.record_retransmissions(connection_id, byte_count);
   }
+  bool expects_frame(uint64_t connection_id) const { return credit_.expects_frame(connection_id); }
   void remove_connection(uint64_t connection_id) { credit_.remove_connection(connection_id); }
   wire::InboundLoad describe_load() const;
 
