@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "runtime/memory_budget.h"
@@ -49,6 +50,10 @@ class Semaphore {
 
   // An `amount` above the capacity takes the whole capacity.
   Completion<Permit> acquire_permit(size_t amount = 1);
+  std::optional<Permit> try_acquire_permit(size_t amount) {
+    if (!waiters_.empty() || !can_admit(amount)) return std::nullopt;
+    return Permit(*this, amount);
+  }
   // How long there have been waiters without any of them resuming; zero if there is none.
   Duration get_blocked_duration() const {
     return waiters_.empty() ? Duration::zero() : runtime_.get_time() - blocked_time_;

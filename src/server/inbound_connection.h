@@ -30,6 +30,9 @@ struct InboundConnection : std::enable_shared_from_this<InboundConnection> {
   Semaphore large_value_memory;      // The same, for values whose size was unknown at admission.
   Semaphore read_admission;  // Held by the one large read that waits for the server's memory.
   Time slow_reader_end_time = Time::min();  // Until then, it is a slow reader; see ReadMemory.
+  // Until then, it is known to receive a response of that size quickly, which needs no pieces.
+  Time fast_reader_end_time = Time::min();
+  double max_whole_response_bytes = 0;
   // Of the requests that are not yet answered.
   size_t backlog_bytes = 0;
   std::set<uint64_t> needed_read_ids;  // Of the unanswered reads that are not cancelled.

@@ -117,7 +117,7 @@ Task<Result<Reply>> RequestRouter::execute_request(InboundConnection& connection
     case wire::Message::kWriteCredit:
       co_return co_await writes_.handle_credit(connection, message.write_credit());
     case wire::Message::kRead:
-      co_return co_await reads_.handle_read(connection, message.read());
+      co_return co_await reads_.handle_read(connection, message.read(), message.request_id());
     case wire::Message::kList:
       co_return co_await reads_.handle_list(connection, message.list());
     case wire::Message::kVerify:

@@ -29,6 +29,7 @@ ServerLink::ServerLink(Runtime& runtime, const Settings& settings, ClusterMonito
 
 void ServerLink::call(wire::Message request, BufferList payload, wire::Message::BodyCase expected,
                       Callback<Response> on_response) {
+  if (request.has_read()) request.mutable_read()->set_accepts_pieces(true);
   auto check_response = [this, expected,
                          on_response = std::move(on_response)](Response response) mutable {
     if (!is_responding()) {

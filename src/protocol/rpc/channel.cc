@@ -1,5 +1,6 @@
 #include "protocol/rpc/channel.h"
 
+#include <algorithm>
 #include <limits>
 #include <map>
 
@@ -42,6 +43,11 @@ struct Channel::State : std::enable_shared_from_this<State> {
 
   uint64_t next_request_id = 1;
   std::map<uint64_t, Callback<Response>> calls;
+  struct PartialPayload {
+    Buffer bytes;
+    size_t received_bytes = 0;
+  };
+  std::map<uint64_t, PartialPayload> partial_payloads;  // Of some of the calls.
   std::unique_ptr<Timer> ping_timer;
   std::unique_ptr<Timer> close_timer;
   bool is_ping_outstanding = false;
@@ -100,6 +106,8 @@ struct Channel::State : std::enable_shared_from_this<State> {
     wire::Message& message = envelope.message;
     if (const Status status = parse_message(header, message); !status.is_ok()) {
       close(status);
+    } else if (message.is_response() && message.read_response().has_piece()) {
+      if (const Status error = add_piece(header, envelope); !error.is_ok()) close(error);
     } else if (message.is_response()) {
       receive_response(std::move(envelope));
     } else if (node_index && message.has_target_index() &&
@@ -112,6 +120,46 @@ struct Channel::State : std::enable_shared_from_this<State> {
       message.clear_target_index();  // A relay must not forward it.
       handlers.on_message(std::move(envelope));
     }
+  }
+
+  Status add_piece(std::string_view header, const Envelope& frame) try {
+    if (!calls.contains(frame.message.request_id())) return {};
+    const wire::ReadResponse::Piece& piece = frame.message.read_response().piece();
+    PartialPayload& payload = partial_payloads[frame.message.request_id()];
+    if (piece.offset() == 0 && piece.payload_bytes() <= kMaxFramePayloadBytes) {
+      payload = {};
+      RETURN_IF_ERROR(check_memory_reserve());
+      payload.bytes = connection->allocate_payload(header, piece.payload_bytes());
+      if (payload.bytes.empty())
+        payload.bytes = runtime.get_buffer_pool().allocate(piece.payload_bytes());
+    }
+    if (piece.offset() != payload.received_bytes || piece.payload_bytes() != payload.bytes.size() ||
+        frame.payload.size() > payload.bytes.size() - payload.received_bytes) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "the peer sent a piece of {} bytes at offset {} of {}; expected offset {} of {}",
+          frame.payload.size(), piece.offset(), piece.payload_bytes(), payload.received_bytes,
+          payload.bytes.size());
+    }
+    std::copy_n(frame.payload.data(), frame.payload.size(),
+                payload.bytes.data() + payload.received_bytes);
+    payload.received_bytes += frame.payload.size();
+    return {};
+  } catch (const std::bad_alloc&) {
+    return make_allocation_error();
+  }
+
+  // Ends the pieces of the call that `response` answers.
+  Status take_pieces(Envelope& response) {
+    const auto payload = partial_payloads.extract(response.message.request_id());
+    if (!response.message.read_response().follows_pieces()) return {};
+    if (!payload || payload.mapped().received_bytes != payload.mapped().bytes.size()) {
+      return {ErrorCode::kUnavailable, "the peer sent a response before all of its pieces"};
+    }
+    response.message.mutable_read_response()
+        ->clear_follows_pieces();  // A relay must not forward it.
+    response.payload = payload.mapped().bytes;
+    return {};
   }
 
   void answer_ping(wire::Message& message) {
@@ -137,6 +185,7 @@ struct Channel::State : std::enable_shared_from_this<State> {
       // packet is lost, a ping reveals the loss before TCP's timeout does.
       announced_delay = delay;
     }
+    if (const Status status = take_pieces(envelope); !status.is_ok()) return close(status);
     auto call = calls.extract(envelope.message.request_id());
     if (call.empty()) return;
     if (envelope.message.has_error()) {
@@ -175,6 +224,7 @@ struct Channel::State : std::enable_shared_from_this<State> {
   void close(const Status& reason) {
     if (connection) close_reason = reason;
     connection.reset();
+    partial_payloads.clear();
     if (!close_timer) close_timer = runtime.start_timer({}, [this] { report_close(); });
   }
 

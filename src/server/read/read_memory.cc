@@ -1,5 +1,7 @@
 #include "server/read/read_memory.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <array>
 
@@ -24,7 +26,16 @@ ReadMemory::ReadMemory(ServerContext& context, size_t budget_bytes, std::string_
       ordinary_pool_(context, budget_bytes),
       large_pool_(context, budget_bytes),
       large_values_(context.runtime, budget_bytes / 2, &context.memory),
-      work_(context.runtime, budget_bytes, &context.memory) {}
+      work_(context.runtime, budget_bytes, &context.memory),
+      slow_responses_(context.runtime, budget_bytes, &context.memory),
+      queued_pieces_(context.runtime, budget_bytes, &context.memory) {}
+
+void ReadMemory::Reservation::shrink_to(size_t byte_count) {
+  for (auto* const permits : {&connection_permits, &shared_permits}) {
+    for (Semaphore::Permit& permit : *permits)
+      permit.shrink_to(std::max(byte_count, kDiskBlockBytes));
+  }
+}
 
 Task<Result<ReadMemory::Reservation>> ReadMemory::reserve_response(InboundConnection& connection,
                                                                    ContainerId container,
@@ -53,6 +64,9 @@ Task<Result<ReadMemory::Reservation>> ReadMemory::reserve_response(InboundConnec
 Task<> ReadMemory::acquire_pool_memory(Pool& pool, const InboundConnection& connection,
                                        Reservation& reservation, size_t byte_count) {
   const bool is_slow = context_.runtime.get_time() < connection.slow_reader_end_time;
+  size_t& waiter_count = is_slow ? pool.slow_waiter_count : pool.waiter_count;
+  ++waiter_count;
+  const absl::Cleanup end_wait = [&] { --waiter_count; };
   for (Budget* const budget : std::array{&pool.slow_share, &pool.responses}) {
     if (budget == &pool.slow_share && !is_slow) continue;
     const std::shared_ptr<Semaphore> admission = get_admission(*budget, reservation.container);
@@ -94,18 +108,51 @@ void ReadMemory::hold_until_sent(InboundConnection& connection, Reservation rese
                                  const Reply& reply) {
   if (connection.is_closed()) return;
   const size_t byte_count = reply.message.ByteSizeLong() + get_total_size(reply.payload);
-  for (auto* const permits : {&reservation.connection_permits, &reservation.shared_permits}) {
-    for (Semaphore::Permit& permit : *permits) {
-      permit.shrink_to(std::max(byte_count, kDiskBlockBytes));
-    }
-  }
+  add_unsent_response(connection, std::move(reservation), byte_count).queued_bytes += byte_count;
+}
+
+void ReadMemory::hold_queued_pieces(InboundConnection& connection, Reservation reservation,
+                                    size_t max_bytes) {
+  if (connection.is_closed()) return;
+  const size_t byte_count = std::min(connection.channel->get_queued_bytes(), max_bytes);
+  if (byte_count == 0) return;
+  reservation.shrink_to(byte_count);
+  reservation.is_slow = try_move_reservation(reservation, byte_count, queued_pieces_);
+  add_unsent_response(connection, std::move(reservation), byte_count);
+}
+
+ReadMemory::SendQueue& ReadMemory::add_unsent_response(InboundConnection& connection,
+                                                       Reservation reservation, size_t byte_count) {
+  reservation.shrink_to(byte_count);
   SendQueue& queue = queues_[connection.id];
   queue.connection = connection.shared_from_this();
   release_sent_responses(queue);
   queue.responses.push_back({byte_count, std::move(reservation), context_.runtime.get_time()});
   queue.held_bytes += byte_count;
-  queue.queued_bytes += byte_count;
   if (!poll_timer_ || poll_delay_ != kMinPollDelay) schedule_poll(kMinPollDelay);
+  return queue;
+}
+
+bool ReadMemory::try_move_reservation(Reservation& reservation, size_t byte_count,
+                                      Semaphore& budget) {
+  std::optional<Semaphore::Permit> permit = budget.try_acquire_permit(byte_count);
+  if (!permit) return false;
+  reservation.shared_permits.clear();
+  reservation.shared_permits.push_back(*std::move(permit));
+  return true;
+}
+
+bool ReadMemory::try_move_to_slow_budget(Reservation& reservation, size_t byte_count) {
+  if (!reservation.is_slow && try_move_reservation(reservation, byte_count, slow_responses_)) {
+    context_.increment_metric("slow_read_responses_total");
+    reservation.is_slow = true;
+  }
+  return reservation.is_slow;
+}
+
+bool ReadMemory::has_large_waiter(bool includes_slow) const {
+  return large_pool_.waiter_count != 0 || (includes_slow && large_pool_.slow_waiter_count != 0) ||
+         large_values_.get_blocked_duration() >= context_.settings.heartbeat_interval;
 }
 
 // The connection's other frames count as unsent responses, which only delays a release.
@@ -118,9 +165,6 @@ void ReadMemory::release_sent_responses(SendQueue& queue) {
   while (!queue.responses.empty() &&
          queue.held_bytes - queue.responses.front().byte_count >= queued_bytes) {
     queue.held_bytes -= queue.responses.front().byte_count;
-    if (queue.responses.front().is_slow) {
-      slow_memory_.set_size(slow_memory_.get_size() - queue.responses.front().byte_count);
-    }
     queue.responses.pop_front();
   }
   EPOCHSTORE_CHECK(!queue.responses.empty() || queue.held_bytes == 0);
@@ -147,13 +191,7 @@ void ReadMemory::move_slow_responses(SendQueue& queue) {
   }
   queue.connection->slow_reader_end_time = queue.progress_time + context_.settings.lag_timeout;
   for (UnsentResponse& response : queue.responses) {
-    if (response.is_slow) continue;
-    const size_t slow_bytes = slow_memory_.get_size();
-    if (slow_bytes != 0 && slow_bytes + response.byte_count > budget_bytes_) return;
-    context_.increment_metric("slow_read_responses_total");
-    response.is_slow = true;
-    response.reservation.shared_permits.clear();
-    slow_memory_.set_size(slow_bytes + response.byte_count);
+    if (!try_move_to_slow_budget(response.reservation, response.byte_count)) return;
   }
 }
 
@@ -186,8 +224,9 @@ bool ReadMemory::is_large(size_t response_bytes) const {
   return response_bytes > budget_bytes_ / kOrdinaryResponsesPerBudget;
 }
 
-// A large response that finds no room among the slow ones could block all large reads for minutes.
-// Those that have moved stay connected, so some slow reader always advances.
+// A large response that is not sent in pieces, and finds no room among the slow ones, could block
+// all large reads for minutes. Those that have moved stay connected, so some slow reader always
+// advances.
 void ReadMemory::close_excess_slow_connections() {
   const Duration timeout = context_.settings.suspect_timeout;
   // A fast reader too can need longer than heartbeat_interval, and then waits for `slow_share`.
@@ -198,7 +237,8 @@ void ReadMemory::close_excess_slow_connections() {
   }
   for (const auto& [id, queue] : queues_) {
     const UnsentResponse& response = queue.responses.front();
-    if (response.is_slow || !is_large(response.byte_count) || queue.connection->is_closed() ||
+    if (response.reservation.is_slow || !is_large(response.byte_count) ||
+        queue.connection->is_closed() ||
         context_.runtime.get_time() - queue.dequeue_time < timeout) {
       continue;
     }
@@ -206,8 +246,8 @@ void ReadMemory::close_excess_slow_connections() {
     queue.connection->channel->close(
         make_error(ErrorCode::kUnavailable,
                    "the reader receives a response of {} bytes too slowly, and other slow readers "
-                   "hold {} bytes",
-                   response.byte_count, slow_memory_.get_size()));
+                   "hold their budget of {} bytes",
+                   response.byte_count, budget_bytes_));
   }
 }
 

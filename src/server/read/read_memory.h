@@ -31,6 +31,9 @@ class ReadMemory {
     ContainerId container;
     bool includes_work = false;
     bool is_large = false;  // It has a permit of `large_pool_`.
+    bool is_slow = false;   // It has moved to a budget for slow readers.
+
+    void shrink_to(size_t byte_count);
   };
 
   // `gauge_name` is a literal, under which the unsent bytes are reported.
@@ -49,12 +52,20 @@ class ReadMemory {
   // Call in the loop step that queues `reply` on `connection`, before it does.
   void hold_until_sent(InboundConnection& connection, Reservation reservation, const Reply& reply);
 
+  // These serve PieceSender.
+  bool is_large(size_t response_bytes) const;
+  // Returns whether the reservation is in that budget afterwards.
+  bool try_move_to_slow_budget(Reservation& reservation, size_t byte_count);
+  // Whether a read waits for the memory of large responses.
+  bool has_large_waiter(bool includes_slow) const;
+  // Keeps of `reservation` what the connection has queued, but at most `max_bytes`.
+  void hold_queued_pieces(InboundConnection& connection, Reservation reservation, size_t max_bytes);
+
  private:
   struct UnsentResponse {
     size_t byte_count = 0;
     Reservation reservation;
     Time queue_time;
-    bool is_slow = false;  // It counts in `slow_memory_`, and has no shared permit.
   };
   struct SendQueue {
     std::shared_ptr<InboundConnection> connection;
@@ -79,17 +90,21 @@ class ReadMemory {
 
     Budget responses;
     Budget slow_share;  // A slow reader acquires it first.
+    size_t waiter_count = 0;
+    size_t slow_waiter_count = 0;  // Not included in `waiter_count`.
   };
 
   Task<> acquire_pool_memory(Pool& pool, const InboundConnection& connection,
                              Reservation& reservation, size_t byte_count);
   std::shared_ptr<Semaphore> get_admission(Budget& budget, ContainerId container) const;
+  static bool try_move_reservation(Reservation& reservation, size_t byte_count, Semaphore& budget);
+  SendQueue& add_unsent_response(InboundConnection& connection, Reservation reservation,
+                                 size_t byte_count);
   void release_sent_responses(SendQueue& queue);
   void check_acknowledged_bytes(SendQueue& queue) const;
   void move_slow_responses(SendQueue& queue);
   void schedule_poll(Duration delay);
   void poll_queues();
-  bool is_large(size_t response_bytes) const;
   void close_stalled_connections();
   void close_excess_slow_connections();
 
@@ -102,7 +117,8 @@ class ReadMemory {
   // These two are acquired while one of the above is held; a second permit of it could deadlock.
   Semaphore large_values_;
   Semaphore work_;
-  MemoryBudget::Charge slow_memory_{&context_.memory};
+  Semaphore slow_responses_;
+  Semaphore queued_pieces_;  // Of the responses that have ended, or have given up their memory.
   std::map<uint64_t /*connection id*/, SendQueue> queues_;
   Duration poll_delay_{};
   std::unique_ptr<Timer> poll_timer_;

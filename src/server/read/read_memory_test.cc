@@ -1,7 +1,5 @@
 #include "server/read/read_memory.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "protocol/data/region_slice.h"
 #include "server_fixture/server_fixture.h"
 
@@ -32,6 +30,7 @@ class ReadMemoryTest : public ServerFixture {
     wire::Message request = make_get(1, "chunk");
     request.mutable_read()->mutable_items(0)->set_region(region);
     request.mutable_read()->mutable_objects(0)->set_fill_value(".");
+    request.mutable_read()->set_accepts_pieces(true);
     return request;
   }
 
@@ -61,6 +60,7 @@ class ReadMemoryTest : public ServerFixture {
     while (true) {
       const Response response = co_await start_call(*channel, request);
       if (!response.is_ok()) co_return;
+      if (!expected_payload_.empty()) EXPECT_TRUE(response->payload.view() == expected_payload_);
       ++slow_response_count_;
     }
   }
@@ -92,6 +92,7 @@ class ReadMemoryTest : public ServerFixture {
   }
 
   int slow_response_count_ = 0;
+  std::string expected_payload_;  // Of the slow readers, unless it is empty.
 
  private:
   std::vector<std::unique_ptr<Channel>> stalled_readers_;
@@ -138,20 +139,56 @@ TEST_F(ReadMemoryTest, SlowReadersBeyondTheirBudgetAreDisconnectedButOneAdvances
   const auto byte_count = static_cast<uint32_t>(Limits(settings).read_bytes);
   const std::string region = encode_region({{0, byte_count}});
   commit_chunk(region, generate_incompressible_bytes(byte_count));
-  add_slow_readers(4, make_chunk_read(region), byte_count / 15);  // Each needs 30 s.
+  wire::Message request = make_chunk_read(region);
+  request.mutable_read()->set_accepts_pieces(false);  // As in release 0.9.0.
+  add_slow_readers(4, request, byte_count / 15);      // Each needs 30 s.
   EXPECT_LT(measure_longest_read(make_chunk_read(region)) / 1ms, 5000);
   simulation.run_for(30s);
   EXPECT_GE(slow_response_count_, 1);
 }
 
-// See journal/bugs/client/several-slow-readers-delay-large-reads.md.
-TEST_F(ReadMemoryTest, KnownIssueSeveralSlowReadersDelayNoLargeRead) {
+TEST_F(ReadMemoryTest, SeveralSlowReadersDelayNoLargeRead) {
+  const auto byte_count = static_cast<uint32_t>(Limits(settings).read_bytes);
+  const std::string region = encode_region({{0, byte_count}});
+  expected_payload_ = generate_incompressible_bytes(byte_count);
+  commit_chunk(region, expected_payload_);
+  add_slow_readers(4, make_chunk_read(region), byte_count);
+  EXPECT_LT(measure_longest_read(make_chunk_read(region)) / 1ms, 500);
+  EXPECT_GE(slow_response_count_, 4);
+  EXPECT_GT(get_metric(0, "reassembled_reads_total"), 0);
+  EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
+}
+
+TEST_F(ReadMemoryTest, SeveralSlowReadersDelayNoLargeValue) {
+  expected_payload_ = generate_incompressible_bytes(Limits(settings).read_bytes);
+  commit_put(1, "key", expected_payload_);
+  wire::Message request = make_get(1, "key");
+  request.mutable_read()->set_accepts_pieces(true);
+  add_slow_readers(4, request, expected_payload_.size());
+  EXPECT_LT(measure_longest_read(request) / 1ms, 500);
+  EXPECT_GE(slow_response_count_, 4);
+  EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
+}
+
+TEST_F(ReadMemoryTest, VerySlowReadersAllAdvanceInTurns) {
+  const auto byte_count = static_cast<uint32_t>(Limits(settings).read_bytes);
+  const std::string region = encode_region({{0, byte_count}});
+  expected_payload_ = generate_incompressible_bytes(byte_count);
+  commit_chunk(region, expected_payload_);
+  add_slow_readers(4, make_chunk_read(region), byte_count / 15);  // Each needs 30 s.
+  simulation.run_for(70s);
+  EXPECT_GE(slow_response_count_, 4);
+  EXPECT_LE(get_metric(0, "reassembled_reads_total"), 70s / settings.suspect_timeout + 4);
+  EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
+}
+
+TEST_F(ReadMemoryTest, PausedReadersOfLargeChunksDelayNoOtherForLong) {
   const auto byte_count = static_cast<uint32_t>(Limits(settings).read_bytes);
   const std::string region = encode_region({{0, byte_count}});
   commit_chunk(region, generate_incompressible_bytes(byte_count));
-  add_slow_readers(4, make_chunk_read(region), byte_count);
-  const int64_t longest_ms = measure_longest_read(make_chunk_read(region)) / 1ms;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest_ms, 500), "longest_ms");
+  for (int index = 0; index < 4; ++index) add_stalled_reader(make_chunk_read(region), 2);
+  EXPECT_LT(measure_longest_read(make_chunk_read(region)) / 1ms, 500);
+  EXPECT_EQ(get_metric(0, "reassembled_reads_total"), 0);
 }
 
 TEST_F(ReadMemoryTest, OrdinaryReadDoesNotWaitForTheMemoryOfLargeOnes) {
@@ -159,8 +196,8 @@ TEST_F(ReadMemoryTest, OrdinaryReadDoesNotWaitForTheMemoryOfLargeOnes) {
   const std::string region = encode_region({{0, byte_count}});
   commit_chunk(region, generate_incompressible_bytes(byte_count));
   add_slow_readers(20, make_chunk_read(region), byte_count);
-  // It still waits for the link's scheduler, whose window two large replies hold for 0.6 s.
-  EXPECT_LT(measure_longest_read(make_chunk_read(encode_region({{0, 20'000}}))) / 1ms, 3000);
+  EXPECT_LT(measure_longest_read(make_chunk_read(encode_region({{0, 20'000}}))) / 1ms, 500);
+  EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
   EXPECT_LE(get_metric(0, "server_unsent_read_bytes"), 2.01 * Limits(settings).read_bytes);
 }
 

@@ -13,6 +13,7 @@
 #include "protocol/data/key_page.h"
 #include "protocol/data/region_slice.h"
 #include "protocol/group_layout.h"
+#include "server/read/piece_sender.h"
 #include "server/read/region_reader.h"
 
 namespace epochstore::server {
@@ -226,7 +227,8 @@ Reply encode_page(const Page<KeyValuePair>& page,
 }  // namespace
 
 Task<Result<Reply>> ReadService::handle_read(InboundConnection& connection,
-                                             const wire::ReadRequest& request) {
+                                             const wire::ReadRequest& request,
+                                             uint64_t request_id) {
   if (request.cancelled_read_id() != 0) {
     connection.needed_read_ids.erase(request.cancelled_read_id());
     co_return make_empty_reply(/*is_declined=*/true);
@@ -264,24 +266,46 @@ Task<Result<Reply>> ReadService::handle_read(InboundConnection& connection,
   backlog_bytes_ += requested_bytes;
   const absl::Cleanup release_backlog = [&] { backlog_bytes_ -= requested_bytes; };
 
-  Result<ReadScope> scope =
-      co_await admit_request(connection, request.view(), std::move(view_keys), total_cost);
-  CO_RETURN_IF_ERROR(scope);
-  Reply reply;
-  if (!connection.is_read_cancelled(request.read_id())) {
-    reply = co_await read_items(request, *costs, *scope);
-    co_await replies_.wait_for_turn(connection, ContainerId(request.view().container()),
-                                    get_total_size(reply.payload), request.read_id());
+  std::optional<PieceSender> pieces;
+  while (true) {
+    if (pieces) co_await pieces->wait_for_window();
+    Result<ReadScope> scope =
+        co_await admit_request(connection, request.view(), view_keys, total_cost);
+    CO_RETURN_IF_ERROR(scope);
+    if (connection.is_read_cancelled(request.read_id())) break;
+    Reply reply = co_await read_items(request, *costs, *scope);
+    const size_t byte_count = get_total_size(reply.payload);
+    if (pieces || should_send_pieces(connection, request, byte_count)) {
+      // The rest depends on the reader, and must not make this server decline hedges.
+      backlog_bytes_ -= std::exchange(requested_bytes, 0);
+      scope->views.clear();
+      context_.increment_metric(pieces ? "reassembled_reads_total" : "client_read_bytes_total",
+                                pieces ? 1 : byte_count);
+      if (!pieces)
+        pieces.emplace(context_, memory_, replies_, connection, request_id, request.read_id());
+      if (!co_await pieces->send_payload(reply, std::move(scope->reservation))) continue;
+    } else {
+      co_await replies_.wait_for_turn(connection, ContainerId(request.view().container()),
+                                      byte_count, request.read_id());
+    }
+    if (connection.is_read_cancelled(request.read_id())) break;
+    reply.message.mutable_read_response()->set_peak_bytes_per_second(
+        context_.send_rate.get_bytes_per_second(context_.runtime.get_time()));
+    if (!pieces) {
+      context_.increment_metric("client_read_bytes_total", byte_count);
+      memory_.hold_until_sent(connection, std::move(scope->reservation), reply);
+    }
+    co_return reply;
   }
-  if (connection.is_read_cancelled(request.read_id())) {
-    context_.increment_metric("cancelled_reads_total");
-    co_return make_empty_reply(/*is_declined=*/true);
-  }
-  reply.message.mutable_read_response()->set_peak_bytes_per_second(
-      context_.send_rate.get_bytes_per_second(context_.runtime.get_time()));
-  context_.increment_metric("client_read_bytes_total", get_total_size(reply.payload));
-  memory_.hold_until_sent(connection, std::move(scope->reservation), reply);
-  co_return reply;
+  context_.increment_metric("cancelled_reads_total");
+  co_return make_empty_reply(/*is_declined=*/true);
+}
+
+bool ReadService::should_send_pieces(const InboundConnection& connection,
+                                     const wire::ReadRequest& request, size_t byte_count) const {
+  const bool is_fast = context_.runtime.get_time() < connection.fast_reader_end_time &&
+                       static_cast<double>(byte_count) <= connection.max_whole_response_bytes;
+  return request.accepts_pieces() && memory_.is_large(byte_count) && !is_fast;
 }
 
 Reply ReadService::make_empty_reply(bool is_declined) const {

@@ -18,7 +18,8 @@ class ReadService {
       : context_(context),
         memory_(context, context.limits.read_bytes, "server_unsent_read_bytes") {}
 
-  Task<Result<Reply>> handle_read(InboundConnection& connection, const wire::ReadRequest& request);
+  Task<Result<Reply>> handle_read(InboundConnection& connection, const wire::ReadRequest& request,
+                                  uint64_t request_id);
   Task<Result<Reply>> handle_list(InboundConnection& connection, const wire::ListRequest& request);
   Task<Result<Reply>> handle_verify(InboundConnection& connection,
                                     const wire::VerifyRequest& request);
@@ -51,6 +52,8 @@ class ReadService {
   Status open_views(const wire::ReadView& view, const std::vector<ViewKey>& keys, ReadScope& scope);
   // Without items, which makes the client repeat them elsewhere or later.
   Reply make_empty_reply(bool is_declined) const;
+  bool should_send_pieces(const InboundConnection& connection, const wire::ReadRequest& request,
+                          size_t byte_count) const;
   Task<Reply> read_items(const wire::ReadRequest& request, const std::vector<ReadCost>& costs,
                          ReadScope& scope);
   // Reads the items from `first_index` on into `results`, with one lookup for a group's values, and
