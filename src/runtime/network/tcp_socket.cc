@@ -19,8 +19,8 @@ namespace epochstore {
 namespace {
 
 constexpr auto kHandshakeTimeout = std::chrono::seconds(20);
-// An accepted connection is not idle while it can be expected to send its first request.
-constexpr auto kFirstFrameTimeout = std::chrono::seconds(1);
+// An accepted connection whose handshake takes longer counts as idle.
+constexpr auto kMaxBusyHandshakeDuration = std::chrono::seconds(1);
 constexpr size_t kHandshakeReadBytes = 4096;
 // A ping waits behind the peer's own large frames, so their receiver shows that it is alive.
 constexpr auto kLivenessInterval = std::chrono::milliseconds(50);
@@ -136,8 +136,9 @@ void TcpSocket::wait_for_descriptor() {
 // An initiator without data can be a session with the coordinators, whose leases would expire.
 bool TcpSocket::is_idle(Time now) const {
   if (role_ == Handshake::Role::kInitiator) return carries_data() && !is_busy_();
-  return (has_received_frame_ || now - attach_time_ >= kFirstFrameTimeout) &&
-         (!carries_data() || !is_busy_());
+  if (handshake_) return now - attach_time_ >= kMaxBusyHandshakeDuration;
+  return !carries_data() ||
+         (!is_busy_() && thread_turn_ == nullptr && count_readable_bytes(descriptor_) == 0);
 }
 
 void TcpSocket::attach(ScopedDescriptor descriptor, Callback<int> on_connect) {
@@ -379,7 +380,6 @@ void TcpSocket::handle_progress() {
   for (FrameStream::ReceivedFrame& frame : progress.frames) {
     if (is_closed_) return;
     ++context_.received_frames;
-    has_received_frame_ = true;
     has_bulk_input_ |= !frame.payload.empty();
     decoded_payload_ = std::move(frame.decoded_payload);
     handlers_.on_frame(frame.header, std::move(frame.payload));

@@ -109,7 +109,6 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   uint32_t epoll_events_ = 0;
   bool is_closed_ = false;
   bool is_waiting_for_descriptor_ = false;
-  bool has_received_frame_ = false;
   Time attach_time_;
   absl::AnyInvocable<bool() const> is_busy_;
   std::optional<std::list<TcpSocket*>::iterator> activity_position_;
