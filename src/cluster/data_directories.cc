@@ -94,7 +94,8 @@ LockLocation get_identity_lock(const Config& config, NodeId node) {
   uint32_t cluster_bits = 0;
   std::memcpy(&cluster_bits, config.credentials.cluster_id.data(), sizeof cluster_bits);
   const off_t node_bits = off_t{node.index} * 2 + (node.role == Role::kServer ? 1 : 0);
-  return {get_identity_file(config, node), off_t{cluster_bits} << 24 | node_bits};
+  return {find_identity_file(get_node_config(config, node).data_directory),
+          off_t{cluster_bits} << 24 | node_bits};
 }
 
 std::optional<pid_t> find_node_pid(const Config& config, NodeId node) {
@@ -121,6 +122,7 @@ Status format_data_directory(const Config& config, NodeId node) {
     owned_paths.push_back(path);
   }
   if (!was_formatted) RETURN_IF_ERROR(open_node_directory(config, node));
+  if (!is_formatted(config, node)) return {};  // A read-only disk has only the copy.
   if (const auto path = directory / kIdentityCopyFileName; does_path_exist(path)) {
     owned_paths.push_back(path);
   }

@@ -158,7 +158,7 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
     Result<ScopedDescriptor> descriptor =
         open_data_directory(directory, options_.credentials.cluster_id, node_name);
     RETURN_IF_ERROR(descriptor);
-    Result<ScopedDescriptor> identity_file = open_file(directory / kIdentityFileName, O_RDONLY);
+    Result<ScopedDescriptor> identity_file = open_file(find_identity_file(directory), O_RDONLY);
     RETURN_IF_ERROR(identity_file);
     RETURN_IF_ERROR(check_existing_files(directory, *this));
     if (!defers_sync) RETURN_IF_ERROR(sync_existing_files(directory, *identity_file));

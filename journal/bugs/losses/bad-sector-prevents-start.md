@@ -15,7 +15,8 @@ Status: fixed
 - **Failing syncs,** as after the kernel has aborted a file system, still prevented the start, since the server could have reported a copy
   that is only in the page cache. It now starts and serves its data. Until it has synced all recovered files, it reports no replica or
   record as durable, certifies no epoch and deletes no file. The test is `DiskDamageTest.StartsWhileSyncsFail*`.
-- **Remaining:** A missing `IDENTITY` needs a writable disk, since the process locks that file. A coordinator needs one too.
+- **A missing `IDENTITY`** still needed a writable disk, since the process locks that file. It now locks the copy (`tests/system/test_read_only_disk.py`).
+- **Remaining:** a coordinator needs a writable disk, since it must record its votes.
 - **Tests:** the bad sector and read-only tests of `DiskDamageTest`, and the identity tests of `SystemDiskTest`.
 - **The tester's script** moves a block with `debugfs` and leaves the free block counts wrong, so ext4 then has 0 bytes available and
   the cluster rightly is not healthy. It passes with `e2fsck` after that step.

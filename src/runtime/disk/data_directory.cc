@@ -48,11 +48,12 @@ Status create_directories_durably(const std::filesystem::path& directory, bool i
 Status visit_existing_files(
     const std::filesystem::path& directory,
     absl::FunctionRef<Status(const std::filesystem::path&, int descriptor)> visit_file) {
+  const std::filesystem::path identity_name = find_identity_file(directory).filename();
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
     if (std::error_code type_error; !entry->is_regular_file(type_error)) continue;
-    if (entry->path().filename() == kIdentityFileName) continue;
+    if (entry->path().filename() == identity_name) continue;
     const Result<ScopedDescriptor> file = open_file(entry->path(), O_RDONLY);
     if (file.status().code() == ErrorCode::kNotFound) continue;
     RETURN_IF_ERROR(file);
@@ -83,7 +84,7 @@ Status check_existing_files(const std::filesystem::path& directory, Runtime& run
 
 Status sync_existing_files(const std::filesystem::path& directory,
                            const ScopedDescriptor& identity_file) {
-  RETURN_IF_ERROR(sync_file(directory / kIdentityFileName, identity_file.get()));
+  RETURN_IF_ERROR(sync_file(find_identity_file(directory), identity_file.get()));
   RETURN_IF_ERROR(visit_existing_files(directory, sync_file));
   RETURN_IF_ERROR(sync_directory(directory));
   return sync_parent_directory(directory);

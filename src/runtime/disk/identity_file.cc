@@ -57,6 +57,12 @@ Status check_fields(const std::filesystem::path& directory, const std::string& c
 
 }  // namespace
 
+std::filesystem::path find_identity_file(const std::filesystem::path& directory) {
+  const bool has_only_copy = !does_path_exist(directory / kIdentityFileName) &&
+                             does_path_exist(directory / kIdentityCopyFileName);
+  return directory / (has_only_copy ? kIdentityCopyFileName : kIdentityFileName);
+}
+
 Status check_or_write_identity(const std::filesystem::path& directory,
                                const std::string& cluster_id, const std::string& node_name) {
   const std::filesystem::path path = directory / kIdentityFileName;
@@ -79,7 +85,7 @@ Status check_or_write_identity(const std::filesystem::path& directory,
   // A full or read-only disk must not prevent a start. The next one repeats these repairs.
   if (!stored.is_ok() || *stored != expected) {
     const Status status = replace_file(path, expected, S_IRUSR | S_IWUSR);
-    if (is_missing) RETURN_IF_ERROR(status);
+    if (is_missing && !copy.is_ok()) RETURN_IF_ERROR(status);
   }
   if (!copy.is_ok() || *copy != expected)
     std::ignore = replace_file(copy_path, expected, kCopyMode);
