@@ -40,8 +40,9 @@ servers at 200 Mbit/s:
 | the same without loss, at 30 Mbit/s each | 73 s | 56 s |
 | 100 with 2 MiB records, at 8 Mbit/s each | 22.5 s | 25.2 s |
 
-**What remains.** Slow writes wait for each other in order. Stalled ones hold that budget for `lag_timeout` each.
-If all hosts are slow, the reservations limit how many of them send at once: the third row above reaches 29% of the links' bound.
+**What remains.** Slow writes wait for each other in order. A stalled one holds that budget for `lag_timeout`; the waiters are then probed too.
+If all hosts are slow, the reservations limit how many of them send at once: the third row above reaches 29% of the links' bound
+([open](../bugs/client/slow-hosts-wait-for-piece-memory.md)).
 
 ## Overdue grants
 

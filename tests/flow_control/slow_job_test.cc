@@ -1,5 +1,7 @@
 // A checkpoint beside another job, whose slow host has more large records in progress than fit into
 // the servers' memory for pieces.
+#include <gtest/gtest-spi.h>
+
 #include "flow_control/link_fixture.h"
 
 namespace epochstore::client {
@@ -32,6 +34,19 @@ TEST_F(SlowJobTest, FastHostsAreNotDelayed) {
 
 TEST_F(SlowJobTest, HostsLimitedByTheirOwnLinksAreNotDelayed) {
   EXPECT_LT(measure_slowdown(200, 20, 4 << 20, 16), 1.5);
+}
+
+// See journal/bugs/client/slow-hosts-wait-for-piece-memory.md.
+TEST_F(SlowJobTest, KnownIssueManySlowHostsFillTheirLinksWithLargeRecords) {
+  start_cluster({.server_count = 3,
+                 .writer_count = 24,
+                 .writer_host_count = 24,
+                 .server_mbit = 1000,
+                 .writer_host_mbit = 30,
+                 .epoch_bytes = 24 * (16 << 20),
+                 .chunk_bytes = 16 << 20});
+  const double link_share = run_checkpoint().link_share;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(link_share, 0.85), "link_share");
 }
 
 }  // namespace

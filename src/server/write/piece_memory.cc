@@ -62,20 +62,21 @@ void PieceMemory::admit_waiters() {
   now_ = context_.runtime.get_time();
   const double min_seconds_per_byte = find_min_seconds_per_byte();
   std::array<bool, 2> is_full{};
-  bool has_stalled_sender = false;
+  std::array<bool, 2> has_stalled_sender{};
   std::vector<std::pair<Callback<ReservationPointer>, ReservationPointer>> answers;
   for (auto next = waiters_.begin(); next != waiters_.end();) {
     const auto waiter = next++;
     const bool is_slow_write = is_slow(waiter->sender, waiter->byte_count, min_seconds_per_byte);
     bool& is_budget_full = is_full[is_slow_write ? 1 : 0];
+    bool& has_stalled_holder = has_stalled_sender[is_slow_write ? 1 : 0];
     if (!is_budget_full && !has_room(is_slow_write, *waiter)) {
-      has_stalled_sender |= reclaim_memory(is_slow_write, min_seconds_per_byte);
+      has_stalled_holder |= reclaim_memory(is_slow_write, min_seconds_per_byte);
       is_budget_full = !has_room(is_slow_write, *waiter);
     }
-    // The waiters of a paused job would otherwise hold the memory in turn, for suspect_timeout
-    // each.
+    // The waiters of a paused job would otherwise hold the memory in turn, each until its
+    // timeout.
     const bool needs_probe =
-        !is_slow_write && (has_stalled_sender || !waiter->sender.is_measured());
+        has_stalled_holder || (!is_slow_write && !waiter->sender.is_measured());
     if (is_budget_full && !needs_probe) continue;
     ReservationPointer reservation(nullptr, {this});
     if (!is_budget_full) {
@@ -152,7 +153,7 @@ bool PieceMemory::reclaim_memory(bool for_slow_write, double min_seconds_per_byt
             : is_rate_certain && is_slow(sender, reservation.byte_count, min_seconds_per_byte);
     if (!should_revoke) continue;
     context_.increment_metric("write_reclaimed_reservations_total");
-    has_stalled_sender |= !for_slow_write && is_stalled(sender);
+    has_stalled_sender |= is_stalled(sender);
     sender.competitor_seconds_per_byte =
         std::min(sender.competitor_seconds_per_byte, min_seconds_per_byte);
     reservation.is_revoked = true;

@@ -268,6 +268,32 @@ TEST_F(WriteServiceTest, PausedSendersDoNotHoldTheMemoryForPiecesInTurn) {
   EXPECT_LT(simulation.get_elapsed() - start_time, 3 * settings.suspect_timeout);
 }
 
+TEST_F(WriteServiceTest, PausedSlowSendersDoNotHoldTheirBudgetInTurn) {
+  const Buffer bytes = make_put(1, "key", std::string(4 * get_budget_bytes(), 'x')).bytes;
+  const auto fast_channel = connect_client(0);
+  show_rate(*fast_channel);
+  // Each loses a reservation to the fast sender, and is slow from then on.
+  std::vector<std::unique_ptr<Channel>> channels(10);
+  for (auto& channel : channels) {
+    channel = connect_client(0);
+    ASSERT_TRUE(send_piece(*channel, bytes, 0, 100).is_ok());
+    simulation.run_for(1s);
+    ASSERT_TRUE(send_piece(*fast_channel, bytes, 0, 100).is_ok());
+    ASSERT_TRUE(send_piece(*fast_channel, bytes, 100, bytes.size() - 100).is_ok());
+    ASSERT_EQ(send_piece(*channel, bytes, 100, 100).status().code(), ErrorCode::kTimeout);
+  }
+  for (const auto& paused_channel : channels | std::views::drop(1)) {
+    std::ignore = start_call(*paused_channel, make_credit_request(100, bytes.size()));
+  }
+  simulation.run_for(10ms);
+  const Duration start_time = simulation.get_elapsed();
+  Channel& channel = *channels.front();
+  if (!send_piece(channel, bytes, 0, 100).is_ok())
+    ASSERT_TRUE(send_piece(channel, bytes, 0, 100).is_ok());
+  EXPECT_TRUE(send_piece(channel, bytes, 100, bytes.size() - 100).is_ok());
+  EXPECT_LT(simulation.get_elapsed() - start_time, 3 * settings.lag_timeout);
+}
+
 TEST_F(WriteServiceTest, OverdueGrantsCannotExhaustTheMemory) {
   const size_t value_bytes = get_budget_bytes() / 2;
   std::vector<std::pair<std::unique_ptr<Channel>, uint64_t>> grants(100);
