@@ -8,6 +8,7 @@ import select
 import shutil
 import signal
 import subprocess
+import time
 
 import numpy as np
 import pytest
@@ -426,8 +427,10 @@ def test_coded_rebuild_does_not_wait_for_a_silent_member(start_coded_cluster):
     pid = next(n["pid"] for n in read_report("cluster", "status")["nodes"] if n["role"] == "server")
     os.kill(pid, signal.SIGSTOP)
     try:
+        start_time = time.monotonic()
         run_command(EXECUTABLE, "node", "remove", 0, "--timeout-seconds", 100)
         wait_until(lambda: read_report("cluster", "status").get("healthy"))
+        assert time.monotonic() - start_time < 15
         assert cluster.sum_counter("peer_call_timeouts_total") < 150  # One per part would be 380.
     finally:
         os.kill(pid, signal.SIGKILL)
