@@ -1,6 +1,6 @@
 # The history of one chunk blocked or crashed all its replicas
 
-Status: open
+Status: fixed
 
 - **Found by:** the model testers `guards` and `storage`.
 - **Symptom:** many writes with a shrink, or many punches, in one chunk blocked the servers for minutes. Hundreds of strided punches
@@ -19,8 +19,8 @@ Status: open
 - **Fourth fix:** a scan still held all entries of one key that are wider than 4 KiB or overlap, such as a million columns of one chunk, written one by
   one. Such a chunk is now divided into pages of order keys. Reads and `verify` continue one overlay. Aggregation judges each page by itself, which can only
   keep too much, and its merge leaves few records. Windows by runs were rejected unbuilt: 600,000 lists of 100 runs would need over 100 scans.
-- **Still open:** a salvage sends a chunk by ascending offset, so it cannot use pages, and holds those entries until aggregation has merged them.
-  `ChunkHistoryTest.KnownIssueSalvageOfMoreColumnWritesThanFitIntoMemory` shows it.
+- **Fifth fix:** a salvage sends a chunk by ascending offset, and so held all such entries. It now passes the pages once for each MiB of
+  the chunk, and sends what each page shows of it (`ChunkHistoryTest.SalvageOfMoreColumnWritesThanFitIntoMemory`, `SalvageTest.SendsOverlappingColumnsInPages`).
 - **Cost:** the time for a divided chunk grows with the square of its records until they are merged. While its object has range tombstones they are not, and
   what only another page hides stays on disk.
   A write whose visible part has over 2^20 runs is not trimmed. A compressed record of over 32,768 runs is decoded on

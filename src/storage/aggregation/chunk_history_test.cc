@@ -1,5 +1,4 @@
 // Chunks with many records, many runs or many retained epochs.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ctime>
@@ -170,6 +169,23 @@ TEST_F(ChunkHistoryTest, OverlappingStridedPunches) {
   check_chunk(make_chunk_key(1), expected);
 }
 
+TEST_F(ChunkHistoryTest, AggregationOfALargeChunkInRunsOfOneByte) {
+  if (get_heap_bytes() == 0) GTEST_SKIP() << "a sanitizer replaces the allocator";
+  retain_count_ = 1;
+  const auto write_bytes = [&](uint32_t offset, uint32_t stride) {
+    const uint32_t count = kMaxChunkBytes / stride;
+    commit_records({{RecordKind::kWrite, kObject, make_chunk_key(1),
+                     encode_strided_region(offset, {count, stride}), std::string(count, 'a')}});
+    send_retention();
+    run_bounded_steps([&] { return !store_->get_usage().has_background_work; });
+  };
+  write_bytes(0, 2);
+  write_bytes(1, 2);
+  write_bytes(0, 4);  // Too many runs remain of the first write to trim it.
+  write_bytes(2, 4);
+  EXPECT_LT(store_->get_usage().used_bytes, kMaxChunkBytes / 4 * 5);
+}
+
 TEST_F(ChunkHistoryTest, MoreRecordsThanFitIntoMemory) {
   if (get_heap_bytes() == 0) GTEST_SKIP() << "a sanitizer replaces the allocator";
   constexpr uint32_t kChunkBytes = 1'200'000;
@@ -193,12 +209,11 @@ TEST_F(ChunkHistoryTest, MoreColumnWritesThanFitIntoMemory) {
   check_chunk(make_chunk_key(2), std::string(kColumnCount, 'a') + std::string(kColumnCount, 'b'));
 }
 
-// See journal/bugs/storage/chunk-history-blocks-event-loop.md.
-TEST_F(ChunkHistoryTest, KnownIssueSalvageOfMoreColumnWritesThanFitIntoMemory) {
+TEST_F(ChunkHistoryTest, SalvageOfMoreColumnWritesThanFitIntoMemory) {
   if (get_heap_bytes() == 0) GTEST_SKIP() << "a sanitizer replaces the allocator";
   commit_records(make_column_writes());
   const std::unique_ptr<Export> stream = store_->open_salvage_export(kReplica, {{epoch_}});
-  EXPECT_NONFATAL_FAILURE(run_bounded_task(read_until_data(*stream)), "max_heap_bytes");
+  EXPECT_GT(run_bounded_task(read_until_data(*stream)), 0);
 }
 
 TEST_F(ChunkHistoryTest, TransferSendsAllOfManyRecords) {
@@ -227,6 +242,24 @@ TEST_F(ChunkHistoryTest, ConcurrentSummariesHoldOneLargeRecordAtATime) {
     return tasks.get_task_count() == 0;
   }));
   EXPECT_LE(max_heap_bytes, initial_heap_bytes + 4 * std::ssize(data));
+}
+
+TEST_F(ChunkHistoryTest, ConcurrentReadsOfManyRecordsShareTheirMemory) {
+  if (get_heap_bytes() == 0) GTEST_SKIP() << "a sanitizer replaces the allocator";
+  constexpr uint32_t kRecordCount = 20'000;
+  const std::string data(1000, 'a');
+  std::vector<OwnedRecord> records;
+  for (uint32_t index = 0; index < kRecordCount; ++index)
+    records.push_back(make_write(0, index * 1000, data));
+  commit_records(std::move(records));
+  const auto view = store_->open_view(kReplica, epoch_);
+  const std::string key = make_chunk_key(1);
+  TaskScope tasks;
+  for (uint32_t index = 0; index < 200; ++index) {
+    tasks.spawn(start_later(view->read_chunk(kObject, key, {{index * 50'000, 1000}}, ".")),
+                [&](const Result<Buffer>& result) { EXPECT_EQ(result->view(), data); });
+  }
+  run_bounded_steps([&] { return tasks.get_task_count() == 0; });
 }
 
 TEST_F(ChunkHistoryTest, PunchedBoxStaysAboveALoss) {

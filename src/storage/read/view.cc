@@ -183,18 +183,32 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return co_await add_versions(scope, {&key, 1}, versions.blocks, max_count);
   }
 
-  // Many chunks are read at once. One with more versions waits for its turn in read_windows().
-  Task<Status> add_chunk_versions(SearchScope& scope, KeyVersions& versions) {
+  // Many chunks are read at once, so a lookup that finds many versions starts again with a `permit`
+  // for more. A chunk with too many waits for its turn in read_windows().
+  Task<Status> add_chunk_versions(SearchScope& scope, KeyVersions& versions,
+                                  std::optional<Semaphore::Permit>& permit) {
+    constexpr size_t kMaxUncountedVersionCount = 256;
+    constexpr size_t kGrowthFactor = 16;
+    constexpr size_t kVersionBytes = 200;
     const uint64_t key_hash = compute_hash64(versions.sort_key);
     const SegmentList segments =
         scope.segments.select_by_keys({&key_hash, 1}, get_chunk_row(versions.get_key()));
     if (segments.empty()) co_return Status();
     versions.entries.reserve(kUsualVersionCount);
     KeyVersions* const key = &versions;
-    CO_RETURN_IF_ERROR(co_await find_versions(source_.reader, segments, scope.epochs, {&key, 1},
-                                              versions.blocks,
-                                              source_.reader.get_max_version_count() / 4));
-    if (versions.is_incomplete) versions = {.sort_key = versions.sort_key, .is_incomplete = true};
+    const size_t max_count = source_.reader.get_max_version_count() / 4;
+    for (size_t count = std::min(kMaxUncountedVersionCount, max_count);;) {
+      CO_RETURN_IF_ERROR(co_await find_versions(source_.reader, segments, scope.epochs, {&key, 1},
+                                                versions.blocks, count));
+      if (!versions.is_incomplete) break;
+      permit.reset();
+      versions = {.sort_key = versions.sort_key, .is_incomplete = count == max_count};
+      if (versions.is_incomplete) break;
+      count = std::min(kGrowthFactor * count, max_count);
+      permit.emplace(co_await source_.reader.reserve_version_memory(
+          &scope == &older_scope_, source_.peers.policy.is_local_only, count * kVersionBytes));
+    }
+    if (permit) permit->shrink_to(versions.entries.size() * kVersionBytes);
     co_return Status();
   }
 
@@ -240,11 +254,13 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     ChunkRead read(source_.reader, make_coded_scope(sort_key), make_slicer(), object_versions, runs,
                    fill_value, output, pattern);
     KeyVersions older_versions;
+    std::optional<Semaphore::Permit> version_permit;
     for (size_t stage = 0; stage < 2 && !overlay.is_complete() && !read.has_lost_region();
          ++stage) {
       if (stage == 1) {
         older_versions.sort_key = sort_key;
-        CO_RETURN_IF_ERROR(co_await add_chunk_versions(older_scope_, older_versions));
+        CO_RETURN_IF_ERROR(
+            co_await add_chunk_versions(older_scope_, older_versions, version_permit));
         if (batch != nullptr) {
           batch->keep_index_blocks(older_versions.blocks);
           batch->erase_disjoint_writes(older_versions.entries);
@@ -393,7 +409,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     }
     const Result<SharedRangeTombstones> tombstones = co_await find_object_range_tombstones(object);
     CO_RETURN_IF_ERROR(tombstones);
-    CO_RETURN_IF_ERROR(co_await add_chunk_versions(newest_scope_, versions));
+    std::optional<Semaphore::Permit> version_permit;
+    CO_RETURN_IF_ERROR(co_await add_chunk_versions(newest_scope_, versions, version_permit));
     if ((*tombstones)->is_empty()) {
       matching_read_count_ += static_cast<double>(batch.take_matching_records(versions.entries));
     }
@@ -427,7 +444,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     CO_RETURN_IF_ERROR(tombstones);
     if (!(*tombstones)->is_empty()) co_return RegionData();
     KeyVersions versions = make_versions(object, key);
-    CO_RETURN_IF_ERROR(co_await add_chunk_versions(newest_scope_, versions));
+    std::optional<Semaphore::Permit> version_permit;
+    CO_RETURN_IF_ERROR(co_await add_chunk_versions(newest_scope_, versions, version_permit));
     RegionBatch batch({&request, 1}, options);
     if (batch.take_matching_records(versions.entries) == 0) co_return RegionData();
     ++matching_read_count_;

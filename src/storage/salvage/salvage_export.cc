@@ -455,6 +455,7 @@ class SalvageExport final : public Export {
   }
 
   // The receiver's work grows with the square of a chunk's records, so those of a kind are united.
+  // If the window's versions come in pages, this sends what one page shows of it.
   Task<Status> add_chunk_window() {
     const EpochRange epochs = chunk_epochs_;
     Run window{unsent_range_.offset,
@@ -465,13 +466,14 @@ class SalvageExport final : public Export {
       window.length =
           std::min(window.length, window_cursor_.value().get_window().get_end() - window.offset);
     }
-    unsent_range_ = {window.get_end(), unsent_range_.length - window.length};
     std::map<EpochNumber, std::vector<VisiblePart>> writes;  // Both by tentative epoch.
     std::map<std::pair<EpochNumber, RecordKind>, std::vector<Run>> other_runs;
     std::map<EpochNumber, std::vector<Run>> unreadable_runs;  // By get_unreadable_epoch().
     std::vector<VisiblePart> withheld_writes;
-    ChunkOverlay overlay(versions_.sort_key, object_versions_, epochs.last, {window},
-                         &list_positions_);
+    if (!overlay_)
+      overlay_.emplace(versions_.sort_key, object_versions_, epochs.last, RunList{window},
+                       &list_positions_);
+    ChunkOverlay& overlay = *overlay_;
     overlay.add_versions(
         select_epochs((is_divided_ ? window_versions_ : versions_).entries, epochs));
     while (const VisiblePart* const part = overlay.run_step()) {
@@ -496,6 +498,12 @@ class SalvageExport final : public Export {
                                    : other_runs[{epoch, entry.kind}];
       runs.insert(runs.end(), part->runs.begin(), part->runs.end());
     }
+    const bool is_page = is_divided_ && window_cursor_.value().is_page();
+    if (!is_page || window_cursor_.value().is_last_window() || overlay.is_complete()) {
+      unsent_range_ = {window.get_end(), unsent_range_.length - window.length};
+      overlay_.reset();
+      if (is_page) window_cursor_.reset();  // The next window starts with the first page.
+    }
     for (auto& [epoch, runs] : unreadable_runs) {
       add_unreadable_runs(unite_runs(std::move(runs)), epoch, epochs);
     }
@@ -513,13 +521,15 @@ class SalvageExport final : public Export {
     co_return Status();
   }
 
-  // Makes `window_versions_` those at the start of `unsent_range_`.
+  // Makes `window_versions_` those at the start of `unsent_range_`, or their next page.
   Task<Status> load_window_versions() {
     if (!window_cursor_) {
       window_cursor_.emplace(source_.reader, slicer_, gap_finder_.get_segments(),
                              make_key_range(versions_.sort_key), chunk_epochs_, unsent_range_,
                              max_version_count_);
-    } else if (unsent_range_.offset < window_cursor_->get_window().get_end()) {
+      window_cursor_->allow_pages();
+    } else if (!window_cursor_->is_page() &&
+               unsent_range_.offset < window_cursor_->get_window().get_end()) {
       co_return Status();
     }
     co_return get_status(co_await window_cursor_->read_next(window_versions_));
@@ -561,6 +571,7 @@ class SalvageExport final : public Export {
   PayloadRange unsent_value_;
   Run unsent_range_;
   ListPositionCache list_positions_;
+  std::optional<ChunkOverlay> overlay_;  // Of the window whose pages are being sent.
 };
 
 }  // namespace

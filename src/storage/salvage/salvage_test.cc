@@ -101,6 +101,34 @@ TEST(SalvageTest, DividesAChunkWithMoreRecordsThanFitIntoMemory) {
   EXPECT_TRUE(group.read_array(2, {0, kLargeChunkBytes}) == views[1]);
 }
 
+TEST(SalvageTest, SendsOverlappingColumnsInPages) {
+  constexpr uint32_t kColumnCount = 1500;
+  constexpr uint32_t kColumnBytes = 48;
+  constexpr uint32_t kRowBytes = kSalvageWindowBytes - 20'000;  // The second row spans two windows.
+  Group group(1, /*segment_bytes=*/8 << 20, /*memory_bytes=*/512 << 10);
+  std::vector<std::string> views;
+  std::vector<std::string> payloads;
+  for (const uint32_t step : {32, 70}) {
+    std::vector<OwnedRecord> records;
+    for (uint32_t offset = 0; offset < kColumnCount * step; offset += step) {
+      const std::string& payload =
+          payloads.emplace_back(generate_bytes(group.random, 2 * kColumnBytes));
+      records.push_back(
+          {RecordKind::kWrite, kArray, "k",
+           encode_region({{offset, kColumnBytes}, {kRowBytes + offset, kColumnBytes}}), payload});
+    }
+    group.commit_records(std::move(records));
+    const auto view = group.stores[0]->open_view(kReplica, group.epoch);
+    views.emplace_back(
+        group.simulation.run_task(view->read_chunk(kArray, "k", {{0, 2 * kRowBytes}}, "f"))
+            ->view());
+  }
+  for (size_t index = 0; index < 3; ++index) group.stores[index].flip_bit_in(payloads[500 * index]);
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_TRUE(group.read_array(1, {0, 2 * kRowBytes}) == views[0]);
+  EXPECT_TRUE(group.read_array(2, {0, 2 * kRowBytes}) == views[1]);
+}
+
 TEST(SalvageTest, CombinesDifferentIndexBlocksOfOneChunk) {
   constexpr uint32_t kInlineBytes = 32;
   Group group(1, /*segment_bytes=*/8 << 20);

@@ -65,6 +65,15 @@ class SegmentReader final : public SegmentLoader {
   Completion<Semaphore::Permit> reserve_overlay_memory(size_t stage, size_t byte_count) {
     return overlay_memory_.at(stage).acquire_permit(byte_count);
   }
+  // For the index entries of a chunk. A read acquires those of its newest epochs first. One that
+  // asks other members must not hold what their requests to this one wait for.
+  Completion<Semaphore::Permit> reserve_version_memory(bool is_older, bool is_local_only,
+                                                       size_t byte_count) {
+    return version_memory_
+        .try_emplace({is_older, is_local_only}, context_.runtime, context_.options.memory_bytes / 8,
+                     &context_.memory)
+        .first->second.acquire_permit(byte_count);
+  }
   Completion<Semaphore::Permit> reserve_listing_memory(size_t byte_count) {
     return listing_memory_.acquire_permit(byte_count);
   }
@@ -119,6 +128,7 @@ class SegmentReader final : public SegmentLoader {
   std::array<Semaphore, 2> overlay_memory_{
       {{context_.runtime, context_.options.memory_bytes / 16, &context_.memory},
        {context_.runtime, context_.options.memory_bytes / 16, &context_.memory}}};
+  std::map<std::pair<bool, bool>, Semaphore> version_memory_;
   Semaphore listing_memory_{context_.runtime, context_.options.memory_bytes / 4, &context_.memory};
   FragmentReadAhead read_ahead_{context_, *this, cache_};
   TaskScope tasks_;

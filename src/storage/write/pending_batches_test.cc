@@ -78,8 +78,8 @@ class PendingBatchesTest : public ::testing::Test {
 
 TEST_F(PendingBatchesTest, IndexesOfAllOpenEpochsShareOneLimit) {
   constexpr EpochNumber kEpochCount = 40;
-  const std::vector<OwnedRecord> records(
-      500, {RecordKind::kPut, {5, 5}, std::string(1000, 'k'), {}, "v"});
+  std::vector<OwnedRecord> records(500,
+                                   {RecordKind::kPut, {5, 5}, std::string(1000, 'k'), {}, "v"});
   const size_t capacity_bytes = store_->get_memory_budget().get_capacity_bytes();
   size_t peak_bytes = 0;
   store_->get_memory_budget().set_peak_handler(
