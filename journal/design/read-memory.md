@@ -36,8 +36,24 @@ A reader that receives slowly holds its response's memory for seconds, and the s
 | **that, a separate budget for responses above 4 MiB, and half of each budget for known slow readers** | Built. |
 
 These options were reasoned about, and only the last was measured. It can hold up to 128 MiB more with the default memory, but only if slow readers, large
-responses and ordinary ones all fill their budgets at once. Two slow readers of 64 MiB chunks still delay other reads above 4 MiB, until the second is disconnected. Only a response that is read from the disk
-as it is sent would end that, which needs another protocol.
+responses and ordinary ones all fill their budgets at once.
+
+## Responses in pieces
+
+Two slow readers of 64 MiB chunks still delayed other large reads, until the second was disconnected. These options were reasoned about:
+
+| Option | Verdict |
+|---|---|
+| spill the response to disk | On a server whose own link is the limit, every large read would be written once more. It also needs space. |
+| read each piece from the disk as it is sent | The server would have to decode the records, so the slowest readers would lose the compression. |
+| keep an equal share of each slow response, and assemble it again for the next share | With n readers, the disk reads each byte n times. |
+| **send pieces, and drop the response only when a read waits** | Built. It is assembled once more per fast read, or once a second among slow ones. |
+
+The response continues at its offset if its items' checksums are unchanged, and starts again otherwise. The pieces also end the wait in the link
+scheduler, where a slow reader's whole response held half of the window for 0.6 s.
+
+**Cost.** Each end copies such a response once more, and a ping confirms each piece. A connection that has proved fast gets whole responses
+for `lag_timeout`. Requests of a restart have at most 2 MiB, and are not affected. A response that gives up its memory makes no progress until its next turn.
 
 ## Waiting requests
 
@@ -50,7 +66,8 @@ count towards `unreachable_timeout`.
 Only a put or a write may supersede an earlier one. If a tombstone could, aggregation would not see what it hides, drop
 it, and revive the older version in another segment.
 
-## What remains
+## Aggregation
 
-Reads divide an overlay above 48 MiB, but aggregation does not. With a 64 MiB chunk that was *written* in runs of one byte,
-a server peaked at 986 MiB before any large read; four whole reads did not raise that peak, and left it at 224 MiB.
+A 64 MiB chunk that was *written* in runs of one byte once took a server to 986 MiB during aggregation. The
+[overlay in slices](../bugs/storage/chunk-history-blocks-event-loop.md) has ended that: six epochs of writes with strides of 2 to 64 bytes, and a
+whole read, now peak at 165 MiB. `ChunkHistoryTest.AggregationOfALargeChunkInRunsOfOneByte` guards it.
