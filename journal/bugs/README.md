@@ -60,7 +60,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | open | [A coded restart waited for its slowest servers, and repeated its requests under overload](client/coded-restart-waits-for-slow-servers.md) |
 | open | [With a rack down, a coded restart of small records takes six times as long](client/degraded-restart-sends-tiny-messages.md) |
 | open | [A failed allocation inside a call aborted the process](client/failed-allocation-aborts-process.md) |
-| open | [Several slow readers of very large chunks delay other readers](client/several-slow-readers-delay-large-reads.md) |
+| open | [Many slow hosts with large records do not fill their links](client/slow-hosts-wait-for-piece-memory.md) |
 | limit | [`require_array` failed in a checkpoint that a server outage had aborted](client/aborted-checkpoint-stops-model.md) |
 | limit | [The backlog can exhaust a hidden cgroup that another container shares](client/backlog-ignores-hidden-sibling.md) |
 | limit | [gfortran copies a component section, which can overflow the stack](client/fortran-copies-component-section.md) |
@@ -91,12 +91,16 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Fortran's `queue_read` wrote to other memory than its target](client/fortran-queued-read-misses-target.md) |
 | fixed | [Fortran threads received each other's string lengths](client/fortran-threads-share-string-lengths.md) |
 | fixed | [A model that freed its MPI communicator died at its next checkpoint](client/freed-communicator-stops-model.md) |
+| fixed | [A member with a hung disk stalled a coded read for 30 s](client/hung-member-stalls-coded-read.md) |
 | fixed | [An interrupt inside `open_checkpoint()` hung an MPI job's last checkpoint](client/interrupt-breaks-collective.md) |
+| fixed | [Ctrl-C deadlocked an mpi4py job whose ranks were not all in the collective call](client/interrupted-rank-waits-forever.md) |
 | fixed | [The second checkpoint of a server outage stopped the model](client/lookup-timeout-stops-model.md) |
+| fixed | [Paused slow writers held a server's memory for pieces in turn](client/paused-slow-writers-hold-memory-in-turn.md) |
 | fixed | [`run_queued_reads` succeeds without filling the destinations](client/queued-reads-succeed-without-data.md) |
 | fixed | [`run_queued_reads` succeeded while another thread was still making the read](client/queued-run-returns-before-data.md) |
 | fixed | [A stuck read waited for a server that answered other requests](client/read-waits-for-server-that-answers-others.md) |
 | fixed | [After one failure, `run_queued_reads` kept failing in a thread that did not queue again itself](client/requeued-reads-keep-failing.md) |
+| fixed | [Several slow readers of very large chunks delayed other readers](client/several-slow-readers-delay-large-reads.md) |
 | fixed | [`copy.copy` of a container failed](client/shallow-copy-of-container-fails.md) |
 | fixed | [A short silence aborted a checkpoint that was older than `unreachable_timeout`](client/short-outage-aborts-long-checkpoint.md) |
 | fixed | [A rollback ignored a signal while its servers were unreachable](client/signal-reaches-one-thread.md) |
@@ -149,7 +153,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [If most ranks are restarted, a paused one costs `stall_timeout`](coordinators/restarted-majority-hides-paused-rank.md) |
+| open | [If most ranks are restarted, a killed one costs `stall_timeout`](coordinators/restarted-majority-hides-killed-rank.md) |
 | limit | [An inherited commit blocked readers while a drive hung](coordinators/inherited-commit-blocks-readers.md) |
 | fixed | [Epochs that could not commit delayed other jobs by a minute](coordinators/blocked-epochs-hold-seal-slots.md) |
 | fixed | [Epochs behind a paused writer delay the commits of other containers](coordinators/blocked-epochs-take-seal-slots.md) |
@@ -180,6 +184,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A replaced coordinator runs again once its host has the newest config](coordinators/replaced-coordinator-returns-with-new-config.md) |
 | fixed | [Thousands of ready connections delayed Raft's messages by several steps](coordinators/reports-delay-raft-messages.md) |
 | fixed | [A partition during a removal or a replacement of coordinators left two leaders](coordinators/resize-leaves-two-leaders.md) |
+| fixed | [If most ranks were restarted, a paused one cost `stall_timeout`](coordinators/restarted-majority-hides-paused-rank.md) |
 | fixed | [One restarted rank disabled `writer_timeout`](coordinators/restarted-rank-disables-writer-timeout.md) |
 | fixed | [A live owner was fenced without force after a pause](coordinators/resumed-owner-is-fenced.md) |
 | fixed | [Each commit cost the leader retained epochs times servers](coordinators/retained-epochs-slow-the-leader.md) |
@@ -197,30 +202,36 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | open | [The engine and the exports disagreed on missing values and packing](datasets/exports-decoded-differently.md) |
-| open | [The check of a coordinate's order misses an array that the same epoch has written](datasets/order-check-misses-own-epoch.md) |
 | limit | [Times depended on the Dask chunks of a read](datasets/chunked-read-truncates-times.md) |
 | fixed | [An assignment stored masked elements as data](datasets/assignment-drops-masks.md) |
+| fixed | [An attribute made an exported or mounted variable unreadable](datasets/attribute-hides-netcdf-variable.md) |
 | fixed | [Time bounds got the units of another NetCDF group](datasets/bounds-inherit-from-another-group.md) |
 | fixed | [xarray could not open the NetCDF export of masked complex numbers](datasets/complex-marker-prevents-open.md) |
 | fixed | [Dask workers exited or deadlocked, and a dataset lost its pin](datasets/dask-workers.md) |
 | fixed | [Assigning a DataFrame with mixed columns rounded its integers](datasets/data-frame-rounds-integers.md) |
+| fixed | [A data variable replaced the coordinate of stored arrays](datasets/data-variable-replaces-coordinate.md) |
 | fixed | [`drop_variables="time"` changed the bounds](datasets/dropped-time-changes-bounds.md) |
 | fixed | [The xarray engine returned invented dates and durations](datasets/engine-invents-times.md) |
 | fixed | [The xarray engine read a missing packed integer as a number](datasets/engine-misses-packed-marker.md) |
+| fixed | [`write_dataset` refused what the engine had returned](datasets/engine-result-cannot-be-written.md) |
 | fixed | [The NetCDF export and the mount read a missing `bool` as true](datasets/export-turns-missing-booleans-true.md) |
 | fixed | [The export of an edited import turned missing elements into data](datasets/export-unmasks-edited-import.md) |
 | fixed | [The NetCDF export and the mount read a missing packed integer as a number](datasets/export-unmasks-packed-integers.md) |
 | fixed | [A packed integer whose product exceeds 64 bits wraps around in the exports](datasets/exported-product-wraps.md) |
 | fixed | [A failed write_dataset() can commit part of its dataset](datasets/failed-write-dataset-commits-in-part.md) |
+| fixed | [`write_dataset` failed with the abort of another writer's epoch](datasets/foreign-abort-fails-dataset.md) |
+| fixed | [`write_dataset` hung in a forked child](datasets/forked-child-waits-for-commit-lock.md) |
 | fixed | [`epochs=` labels an epoch with the last one's dimensions, coordinates or packing](datasets/history-mislabels-epochs.md) |
 | fixed | [`import_netcdf` omitted parts of HDF5 files](datasets/import-omits-hdf5-content.md) |
 | fixed | [An integer `scale_factor` truncated values](datasets/integer-scale-factor-truncates.md) |
 | fixed | [Dask workers kept an epoch handle per killed caller](datasets/killed-caller-leaks-worker-ranks.md) |
 | fixed | [A loaded selection kept the client of its closed dataset](datasets/loaded-selection-keeps-client.md) |
+| fixed | [A masked 64-bit array with an integer `scale_factor` could not be read](datasets/masked-int64-with-integer-factor.md) |
 | fixed | [The package failed with the library versions that it declared](datasets/minimum-versions-fail.md) |
 | fixed | [The mount and the Zarr export gave a missing time the reference date](datasets/mount-invents-date.md) |
 | fixed | [Missing text was data in a `char` variable](datasets/mount-unmasks-missing-text.md) |
 | fixed | [`write_dataset` refused bounds with nanosecond resolution](datasets/nanosecond-bounds-refused.md) |
+| fixed | [`epochs=slice(-1, None)` opened all epochs](datasets/negative-epoch-opens-all.md) |
 | fixed | [`open_datatree` failed for a nested grid](datasets/nested-grid-prevents-tree.md) |
 | fixed | [`export_netcdf` replaced an intact file by one with zeros](datasets/netcdf-export-publishes-zeros.md) |
 | fixed | [`import_netcdf` committed values that the file never had](datasets/netcdf-import-of-changed-file.md) |
@@ -228,6 +239,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [NetCDF conversions refused valid data, and kept a failed file's space](datasets/netcdf-refusals-and-leaked-space.md) |
 | fixed | [The netCDF4 package misreads a variable whose dimension is hidden by one of its group](datasets/netcdf4-misreads-hidden-dimension.md) |
 | fixed | [Four more ways in which a dataset relabelled the stored variables](datasets/order-check-misses-cases.md) |
+| fixed | [The check of a coordinate's order missed what undecided epochs had written](datasets/order-check-misses-own-epoch.md) |
 | fixed | [Concurrent `write_dataset` calls fail, a group loses its coordinates, and a history ignores Ctrl-C](datasets/ordinary-xarray-calls-fail.md) |
 | fixed | [The exact masking of packed integers missed markers](datasets/packed-integers-lose-marker.md) |
 | fixed | [Pickling blocked while the coordinators were paused](datasets/pickling-blocks-on-paused-nodes.md) |
@@ -236,6 +248,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A reversed time coordinate relabelled the stored variables](datasets/reordered-time-relabels-variables.md) |
 | fixed | [Rewriting `time` moved the stored `time_bnds` by 150 years](datasets/rewritten-time-moves-bounds.md) |
 | fixed | [`write_dataset` broadcast a short Dask block, and unmasked text that had its own marker](datasets/short-block-is-broadcast.md) |
+| fixed | [`open_datatree` labelled a nest's subgroup with the root's coordinate](datasets/subgroup-inherits-root-index.md) |
 | fixed | [Undecoded bounds kept units that the user had corrected](datasets/undecoded-bounds-keep-stale-units.md) |
 | fixed | [A time variable with unwritten elements made `open_dataset` fail](datasets/unwritten-time-prevents-open.md) |
 | fixed | [`write_dataset` stored 7.5 s as 7,500 s](datasets/verification-multiplies-durations.md) |
@@ -262,6 +275,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`get-files` ignored the operator's restart choice](files/get-files-ignores-restart-choice.md) |
 | fixed | [`get-files` failed below a directory that cannot be listed](files/get-files-needs-listable-parent.md) |
 | fixed | [`get-files` deleted the files of another running `get-files`](files/get-files-removes-sibling-download.md) |
+| fixed | [A handled `SIGHUP` ended a read of the mount with `EINTR`](files/handled-signal-ends-mounted-read.md) |
 | fixed | [`put-files` stored a killed writer's HDF5 file that had a user block](files/hdf5-user-block.md) |
 | fixed | [An import made the files of an earlier checkpoint current](files/import-makes-stale-files-current.md) |
 | fixed | [`get-files --include` succeeded without the requested file](files/include-restores-nothing.md) |
@@ -272,6 +286,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [The mount crashed, failed or blocked, and CDO could not read groups](files/mount-fails-for-ordinary-data.md) |
 | fixed | [A failed read of a mounted classic NetCDF file gave zeros](files/mount-short-read-gives-zeros.md) |
 | fixed | [The mount showed an earlier checkpoint's files](files/mount-shows-earlier-files.md) |
+| fixed | [A moved file with another hard link aborted every checkpoint](files/moved-hard-link-aborts-checkpoint.md) |
 | fixed | [A test's `mpiexec` sometimes failed after its ranks had succeeded](files/mpiexec-fails-at-end-of-input.md) |
 | fixed | [Selecting single files dropped the modes of their directories](files/parents-lose-their-modes.md) |
 | fixed | [A tree with a link and files below it committed, and could not be restored](files/path-below-link-commits.md) |
@@ -294,11 +309,10 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A program can open an aborted number again while the only coordinator with that abort is absent](log-recovery/explicit-number-reopens-lost-abort.md) |
-| open | [A lost `node add` of a server that has not started cannot be repeated](log-recovery/lost-addition-cannot-be-repeated.md) |
-| open | [Servers that still have a lost layout abort an epoch of a new one](log-recovery/lost-layout-aborts-epoch.md) |
+| fixed | [A majority restart brought back a container whose deletion had succeeded](log-recovery/confirmed-deletion-is-undone.md) |
 | fixed | [A cut-off server reports a retained epoch as released](log-recovery/cut-off-server-reports-lost-release.md) |
 | fixed | [A cut-off server served a lost commit under a reused epoch number](log-recovery/cut-off-server-serves-lost-commit.md) |
+| fixed | [A program can open an aborted number again while the only coordinator with that abort is absent](log-recovery/explicit-number-reopens-lost-abort.md) |
 | fixed | [After `rebuild-log`, a repeated export cannot restore a missing manifest](log-recovery/export-after-rebuild-needs-manifest.md) |
 | fixed | [A forced `rebuild-log` lost a confirmed epoch although its servers returned](log-recovery/forced-rebuild-blocks-groups-permanently.md) |
 | fixed | [After a forced `rebuild-log`, a group's true members dropped their replicas](log-recovery/forced-rebuild-drops-true-members.md) |
@@ -307,10 +321,13 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [After a forced `rebuild-log`, servers returned a commit that a restore had lost](log-recovery/forced-rebuild-serves-lost-commit.md) |
 | fixed | [The hold after a restart aborted every checkpoint of a container with a quota](log-recovery/hold-exhausts-quota.md) |
 | fixed | [Two hung drives blocked `snapshot create` although other failure domains worked](log-recovery/hung-witnesses-block-named-snapshot.md) |
+| fixed | [A lost `node add` of a server that has not started cannot be repeated](log-recovery/lost-addition-cannot-be-repeated.md) |
 | fixed | [A server whose addition a majority restart had lost could not return](log-recovery/lost-addition-locks-server-out.md) |
+| fixed | [Servers that still have a lost layout abort an epoch of a new one](log-recovery/lost-layout-aborts-epoch.md) |
 | fixed | [A running client never committed again after the log had lost a layout](log-recovery/lost-layout-stops-running-client.md) |
 | fixed | [A majority restart that lost a replica move stranded committed data](log-recovery/lost-move-strands-committed-data.md) |
 | fixed | [A server with a lost revision was told to discard committed data](log-recovery/lost-revision-strands-server.md) |
+| fixed | [A majority restart aborted the running checkpoint](log-recovery/majority-restart-aborts-checkpoint.md) |
 | fixed | [A majority restart gave out the number of an aborted epoch again](log-recovery/majority-restart-reuses-aborted-epoch.md) |
 | fixed | [A new leader held its answers about a commit that had returned](log-recovery/new-leader-forgets-published-commit.md) |
 | fixed | [A client never learned of a commit that was 1,024 decisions old](log-recovery/old-commit-reads-as-unknown.md) |
@@ -318,6 +335,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`rebuild-log --force` aborted a commit that had returned](log-recovery/rebuild-aborts-returned-commit.md) |
 | fixed | [`rebuild-log` admitted a server with a lost commit](log-recovery/rebuild-admits-forked-server.md) |
 | fixed | [`rebuild-log` dropped a commit that 16 later ranges of epochs followed](log-recovery/rebuild-drops-commit-before-epoch-gaps.md) |
+| fixed | [A second `rebuild-log` dropped a snapshot whose name started with `recovered-`](log-recovery/rebuild-drops-snapshot-by-prefix.md) |
 | fixed | [After `rebuild-log`, a snapshot that one server held whole was declared lost](log-recovery/rebuild-forgets-missed-commits.md) |
 | fixed | [A rebuilt log admits a lost commit after 64 leaderships](log-recovery/rebuild-forgets-old-fork.md) |
 | fixed | [One container's changing snapshot names kept another's from the servers](log-recovery/rebuild-loses-snapshot-names.md) |
@@ -339,8 +357,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A full server has segments without an index copy](losses/full-server-lacks-index-copies.md) |
-| limit | [Damage to both manifests, or to a batch table, loses intact records of that server](losses/damaged-manifests-lose-a-copy.md) |
+| limit | [Damage to the same bytes of both manifests loses intact records of that server](losses/damaged-manifests-lose-a-copy.md) |
 | limit | [After a loss that an early release accepted, a deletion leaves loss markers](losses/earlier-acceptance-leaves-loss-markers.md) |
 | limit | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
 | fixed | [A verification kept reading after its caller had disconnected](losses/abandoned-verification-continues.md) |
@@ -358,9 +375,11 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A commit during `loss accept` leaves a coded group unavailable](losses/commit-strands-coded-acceptance.md) |
 | fixed | [A restart discards an epoch that `rebuild-log --commit` has kept](losses/confirmed-commit-is-no-full-checkpoint.md) |
 | fixed | [One bad byte made a server discard intact committed data](losses/damage-discards-committed-data.md) |
+| fixed | [A damaged batch table lost a server's intact packed batches](losses/damaged-batch-table-loses-a-copy.md) |
 | fixed | [Deleting a small array left its loss markers in other groups](losses/deletion-leaves-loss-markers.md) |
 | fixed | [After `loss discard --no-snapshot`, a relaunch silently lacked an array](losses/discard-without-snapshot-hides-object.md) |
 | fixed | [An earlier loss kept a nearly full group from reporting a second one](losses/earlier-loss-hides-second-loss.md) |
+| fixed | [A full server had segments without an index copy](losses/full-server-lacks-index-copies.md) |
 | fixed | [A job between two epochs ended a restart choice](losses/idle-writer-ends-restart-choice.md) |
 | fixed | [A snapshot that one server holds whole was declared lost](losses/intact-snapshot-declared-lost.md) |
 | fixed | [`verify` and salvages of large values exceeded the memory budget](losses/large-values-exceed-memory-in-salvage.md) |
@@ -382,6 +401,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [The pause after a failed salvage also delayed transfers](losses/salvage-pause-delays-transfer.md) |
 | fixed | [After a salvage, punched elements read as lost again](losses/salvage-restores-punched-loss.md) |
 | fixed | [A salvage reported a loss although a member had the intact record](losses/salvage-withholds-indexed-record.md) |
+| fixed | [A salvage reported a loss although a member had the intact, rewritten record](losses/salvage-withholds-rewritten-record.md) |
 | fixed | [An epoch that waited during `loss accept` made lost elements read as zeros](losses/seal-verdict-outlives-loss.md) |
 | fixed | [After one accepted loss, a coded group never reported the loss of three disks](losses/second-coded-loss-is-never-reported.md) |
 | fixed | [After a second loss, tables that a later, intact epoch created read as lost](losses/second-loss-marks-later-names.md) |
@@ -396,10 +416,8 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [A credential's holder can pose as a node to its other holders](operations/credential-holder-poses-as-node.md) |
 | open | [A server that is cut off from the coordinators accepts a revoked credential](operations/cut-off-server-accepts-revoked-credential.md) |
-| open | [Ended credentials leak pins, fill the limits or block a reader](operations/ended-credential-harms-others.md) |
-| open | [At a low descriptor limit, nothing commits](operations/low-descriptor-limit.md) |
-| open | [With thousands of containers, a scrape of the metrics times out](operations/metrics-scale-with-containers.md) |
 | fixed | [`mount -- COMMAND` changed arguments in brackets](operations/arguments-lose-brackets.md) |
 | fixed | [The audit log omits writes with the cluster key, and the count of denials at a stop](operations/audit-log-omits-cluster-key.md) |
 | fixed | [A blocked log sink stopped a node](operations/blocked-log-stops-commits.md) |
@@ -407,7 +425,9 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`put` stored standard input for the value `++`, and `ls` printed different attributes alike](operations/command-line-changes-values.md) |
 | fixed | [A host list drops hosts after a comment, and `node add` replaces a linked config](operations/config-input-loses-hosts-and-links.md) |
 | fixed | [A drive mounted at `data/NODE` beside the config escapes the check for unmounted drives](operations/default-directory-on-unmounted-drive.md) |
+| fixed | [One down server hid the alert for its rack's coordinator](operations/down-server-hides-coordinator-alert.md) |
 | fixed | [An empty `--config` or `--directory` selected the cluster of `EPOCHSTORE_CONFIG`](operations/empty-path-selects-default-cluster.md) |
+| fixed | [Ended credentials leaked pins, filled the limits or blocked a reader](operations/ended-credential-harms-others.md) |
 | fixed | [Machines with one short host name were taken for one machine](operations/equal-short-host-names.md) |
 | fixed | [A failed drive had no alert once its replicas were rebuilt](operations/failed-drive-ends-all-alerts.md) |
 | fixed | [A changed failure_domain was ignored unless the address changed too](operations/failure-domain-change-ignored.md) |
@@ -416,11 +436,14 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A key change locks out servers, or fails a running job](operations/key-change-locks-out.md) |
 | fixed | [A new layout was placed on dead servers, and on some that had never started](operations/layout-uses-absent-servers.md) |
 | fixed | [A lost rack counted as a failure domain, and removals waited without end](operations/lost-rack-counts-as-domain.md) |
+| fixed | [At a low descriptor limit, nothing committed](operations/low-descriptor-limit.md) |
 | fixed | [`start-maintenance` ignored a silent server and a full drive](operations/maintenance-ignores-silent-and-full-servers.md) |
+| fixed | [With thousands of containers, a scrape of the metrics timed out](operations/metrics-scale-with-containers.md) |
 | fixed | [With a monitoring credential, a coordinator that was down had no rack](operations/monitor-credential-omits-coordinator-rack.md) |
 | fixed | [`node add --directory site` formats a local drive for root, and `node format` does not repair it](operations/node-add-formats-for-root.md) |
 | fixed | [`cluster down` did not find the nodes that systemd had started](operations/nodes-lose-identity-lock.md) |
 | fixed | [Nodes did not start below a directory that they could not list](operations/parent-directory-sync-prevents-start.md) |
+| fixed | [The status recommended a replacement that was refused](operations/remedy-omits-lost-hosts-flag.md) |
 | fixed | [`cluster status` recommends a command that is refused](operations/remedy-refused-after-losing-most-coordinators.md) |
 | fixed | [Another host's `--data-directory` is resolved through this host's symbolic links](operations/remote-data-directory-resolved-locally.md) |
 | fixed | [The cluster was healthy while a removed server was still a witness](operations/removed-witness-counts-as-healthy.md) |
@@ -438,9 +461,10 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [An old disk during a removal of coordinators can lose a pin](pins/old-disk-during-removal-loses-pin.md) |
+| open | [A read-only pin exempts data of an older named snapshot from the quota](pins/read-only-pin-hides-named-data.md) |
 | fixed | [An outage of the servers released the epochs of an age rule](pins/age-rules-count-server-outage.md) |
 | fixed | [A leader change widened an age rule's interval](pins/age-rules-omit-idle-time.md) |
+| fixed | [A jump of the leader's clock ended a snapshot's lock](pins/clock-jump-ends-lock.md) |
 | fixed | [A variable of a dataset that a Dask task opened lost its pin](pins/dask-task-variable-loses-pin.md) |
 | fixed | [A container could be deleted while an absent coordinator had the only copy of its pin](pins/deletion-ignores-lost-pin.md) |
 | fixed | [Without coordinators, a Python exit waited 10 s per snapshot](pins/exit-waits-per-snapshot.md) |
@@ -450,6 +474,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [The lease of a Dask result ends while its reader still needs it](pins/lease-ends-for-live-reader.md) |
 | fixed | [A majority restart lost a pin that no witness had recorded](pins/majority-restart-loses-unrecorded-pin.md) |
 | fixed | [A new leader aborted an epoch instead of ending a silent fenced pin](pins/new-leader-aborts-for-silent-pin.md) |
+| fixed | [An old disk during a removal of coordinators can lose a pin](pins/old-disk-during-removal-loses-pin.md) |
 | fixed | [A pending Dask task kept unrelated pins](pins/pending-task-keeps-unrelated-pin.md) |
 | fixed | [A persisted Dask dataset lost its pin](pins/persisted-dataset-loses-pin.md) |
 | fixed | [A dataset from a process pool lost its pin](pins/process-pool-result-loses-pin.md) |
@@ -493,12 +518,11 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [Consecutive small commits exceed a quota on 400 servers](space/consecutive-commits-exceed-quota.md) |
 | open | [Repair, catch-up and deletion waited for space that only they could free](space/full-disk-blocks-repair.md) |
 | open | [Deleting a container freed nothing once the manifest had outgrown its files](space/manifest-blocks-deletion-on-full-disk.md) |
 | open | [A modified client bypasses its quota](space/modified-client-bypasses-quota.md) |
-| open | [Checkpoints that fit abort with `no_space`, and a policy that cannot fit is granted](space/planned-space-does-not-suffice.md) |
 | fixed | [A coded checkpoint of latitude bands stored three bytes per byte](space/coded-bands-store-three-times.md) |
+| fixed | [Consecutive small commits exceeded a quota on 400 servers](space/consecutive-commits-exceed-quota.md) |
 | fixed | [A coordinator exits on a full drive and cannot start](space/coordinator-exits-on-full-drive.md) |
 | fixed | [Coordinators still exited on full drives](space/coordinator-reserve-is-exhausted.md) |
 | fixed | [Object declarations bypassed the quota](space/declarations-bypass-quota.md) |
@@ -507,9 +531,13 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Creating an existing container or snapshot failed with `no_space`](space/existing-name-gets-no-space.md) |
 | fixed | [Pins could fill the disks, because the forecast omitted the index copies](space/forecast-omits-index-copies.md) |
 | fixed | [The status was healthy while drives without inodes aborted every checkpoint](space/healthy-status-without-inodes.md) |
+| fixed | [A server that caught up on a deletion kept the dead data](space/lagging-server-keeps-deleted-data.md) |
 | fixed | [A launch could pause coordinators on full drives](space/launch-pauses-full-coordinators.md) |
 | fixed | [A server reported nearly 2^64 live bytes](space/live-bytes-wrap-around.md) |
+| fixed | [Preallocation for concurrent epochs aborted checkpoints that fit](space/preallocation-aborts-concurrent-epochs.md) |
 | fixed | [Each quota check scanned all groups, and two suspected stalls](space/quota-checks-scan-all-groups.md) |
+| fixed | [`node add` moved the small containers onto the new servers, and filled them](space/rebalance-stacks-small-containers.md) |
+| fixed | [A retention policy that could not fit was granted while the servers restarted](space/restart-bypasses-space-admission.md) |
 | fixed | [An epoch that awaited its successor's publication counted against the quota](space/superseded-epoch-exceeds-quota.md) |
 | fixed | [Range tombstones accumulated behind a snapshot, and slowed every read](space/tombstones-accumulate-behind-snapshot.md) |
 | fixed | [Transfers to a slow server filled the healthy servers' disks](space/transfer-fills-healthy-disks.md) |
@@ -520,19 +548,19 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [The history of one chunk blocked or crashed all its replicas](storage/chunk-history-blocks-event-loop.md) |
-| open | [Steps that are linear in a long history exceed 100 ms](storage/long-history-has-long-steps.md) |
-| open | [Servers take up to 2.7 times their memory budget](storage/servers-exceed-memory-budget.md) |
+| fixed | [The history of one chunk blocked or crashed all its replicas](storage/chunk-history-blocks-event-loop.md) |
 | fixed | [A coded rebuild blocked its sources for up to a minute](storage/coded-transfer-blocks-sources.md) |
 | fixed | [`open_array` brought a deleted array back as zeros](storage/deleted-array-reappears.md) |
 | fixed | [Deleting one array of a long history blocked all servers](storage/deletion-in-long-history-blocks-servers.md) |
 | fixed | [Key lookups aborted servers once the segment locator was full](storage/locator-queues-segment-twice.md) |
 | fixed | [A data directory's lock ended before a killed node's writes](storage/lock-ends-before-pending-write.md) |
+| fixed | [Steps that handled all references of a long history exceeded 100 ms](storage/long-history-has-long-steps.md) |
 | fixed | [One read, rebuild, deletion or commit blocked an event loop for seconds](storage/long-steps-block-event-loops.md) |
 | fixed | [A read through a boolean mask delayed other containers' commits by over 20 s](storage/masked-read-blocks-servers.md) |
 | fixed | [Reading old rows among 56,000 segments exceeded the memory budget](storage/old-rows-exceed-memory-budget.md) |
 | fixed | [The read-ahead made members decode a dead server's fragments twice](storage/read-ahead-kept-cache-small.md) |
 | fixed | [Retained epochs that clear an array blocked all its servers](storage/retained-clears-block-all-servers.md) |
+| fixed | [Servers took up to 2.7 times their memory budget](storage/servers-exceed-memory-budget.md) |
 | fixed | [Reads of a strided coded record blocked the servers](storage/strided-coded-read-blocks-servers.md) |
 | fixed | [Shrinks that do not contain each other made a read cubic](storage/unnested-shrinks-block-reads.md) |
 
