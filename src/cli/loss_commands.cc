@@ -287,8 +287,13 @@ Status run_show(Session& session, const LossArguments& arguments) {
   return run_command(session, arguments, /*should_accept=*/false);
 }
 
+// Commits can release the epoch before a loss during the survey. That precedes the acceptance, and
+// each repetition has fewer such epochs.
 Status run_accept(Session& session, const LossArguments& arguments) {
-  return run_command(session, arguments, /*should_accept=*/true);
+  while (true) {
+    const Status status = run_command(session, arguments, /*should_accept=*/true);
+    if (status.code() != ErrorCode::kSnapshotReleased) return status;
+  }
 }
 
 // Commits an epoch that follows `base_epoch`, and lacks the names that it has lost.

@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import textwrap
+import time
 from pathlib import Path
 
 import numpy as np
@@ -463,3 +464,30 @@ def test_salvage_uses_a_disk_from_before_an_accepted_loss(ocean, output_director
     wait_until(is_repaired)
     with ocean.acquire_snapshot(1) as snapshot:
         assert np.array_equal(snapshot.open_array("1")[...], make_block(1))
+
+
+def test_acceptance_outlasts_the_release_of_the_epoch_before_the_loss(ocean, output_directory):
+    for step in 1, 2:
+        with ocean.open_epoch(step) as epoch:
+            epoch.require_array(str(step), 40_000, "u1")[:] = make_block(step)
+    damage_blocks(output_directory / "cluster", {2: 2})
+    run_command(EXECUTABLE, "cluster", "up")
+    subprocess.run([EXECUTABLE, "verify", "ocean"], capture_output=True, check=False)
+    wait_until(
+        lambda: json.loads(run_command(EXECUTABLE, "loss", "show", "ocean", "--json"))["groups"]
+    )
+    nodes = json.loads(
+        subprocess.run([EXECUTABLE, "cluster", "status", "--json"], capture_output=True).stdout
+    )["nodes"]
+    # The command waits for this server after it has fetched the retained epochs.
+    os.kill(nodes[-1]["pid"], signal.SIGSTOP)
+    command = [EXECUTABLE, "loss", "accept", "ocean", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            time.sleep(0.3)
+            run_command(EXECUTABLE, "container", "set", "ocean", "--retain-count", "1")
+        finally:
+            os.kill(nodes[-1]["pid"], signal.SIGCONT)
+        output = process.communicate()[0]
+    assert process.returncode == 0
+    assert [loss["object"] for loss in json.loads(output)["objects"]] == ["2"]
