@@ -20,6 +20,8 @@ No rule is free. After a power cut, two intact coordinators have the same state 
 ## Cost
 
 - While a record quorum and one of three coordinators are both missing, these requests take effect, but time out. Five coordinators tolerate one.
+- That would stop a model whose checkpoint aborts in such an outage. A checkpointer never reuses a number, so a rank that has aborted before its finish reports the abort itself, after `unreachable_timeout`. If all ranks
+  had finished, the outcome stays unknown.
 - An abort of an epoch above the last commit, and a drain, now wait for one record of the witnesses. If their drives hang, that takes `suspect_timeout`. Commits, writes and reads are unchanged.
 
 ## Open epochs

@@ -152,6 +152,11 @@ bool RankWriter::is_writable() const {
   return !is_finished_ && (is_abort_deferred_ || !session_->epoch->is_closed);
 }
 
+void RankWriter::defer_abort_to_commit() {
+  is_abort_deferred_ = true;
+  session_->is_checkpoint = true;
+}
+
 bool RankWriter::is_discarding_updates() const {
   return is_abort_deferred_ && !is_finished_ && session_->epoch->is_closed;
 }

@@ -75,7 +75,7 @@ class RankWriter {
   // Starts an abort unless the rank has finished, as destruction does.
   void abandon();
   // After an abort by another rank or the coordinator, updates then succeed without effect.
-  void defer_abort_to_commit() { is_abort_deferred_ = true; }
+  void defer_abort_to_commit();
   // Whether updates succeed without effect. They must not depend on servers then, whose outage may
   // have caused the abort. Thread-safe.
   bool is_discarding_updates() const;

@@ -70,6 +70,25 @@ TEST_F(MajorityRestartTest, NoResponseRevealsAnAbortThatARestartCanLose) {
   EXPECT_THAT(get_epoch(2), is_ok());  // The commit of epoch 3 has closed that number.
 }
 
+TEST_F(MajorityRestartTest, CheckpointOfAnUnfinishedRankAbortsWithoutAConfirmation) {
+  const auto client = make_client();
+  const auto container = simulation.run_task(client->open_container("ocean"));
+  const auto checkpoint = *simulation.run_task(container->open_epoch(2, {.run_id = "run"}));
+  checkpoint->defer_abort_to_commit();
+  const auto array = *simulation.run_task(checkpoint->open_array("temperature"));
+  const auto plain_epoch = *simulation.run_task(container->open_epoch(3, {.run_id = "run"}));
+  begin_lost_entries();
+  stop_servers();
+  const std::string bytes(kChunkBytes, '\2');
+  ASSERT_THAT(simulation.run_task(checkpoint->write(*array, Hyperslab{{0}, {bytes.size()}},
+                                                    {bytes.data(), bytes.size()})),
+              is_ok());
+  EXPECT_THAT(simulation.run_task(checkpoint->commit()), has_code(ErrorCode::kEpochAborted));
+  EXPECT_THAT(simulation.run_task(plain_epoch->abort("test")), has_code(ErrorCode::kTimeout));
+  const EpochOptions options{.run_id = "run", .independent = true};
+  EXPECT_THAT(simulation.run_task(container->open_epoch(4, options)), is_ok());
+}
+
 class RunningEpochTest : public MajorityRestartTest {
  protected:
   RunningEpochTest() {

@@ -455,6 +455,7 @@ void EpochTracker::abort_epoch(const RankSession& rank, std::string reason) {
   const std::shared_ptr<EpochSession>& session = rank.epoch;
   if (!rank.is_finished) {
     session->is_closed = true;
+    if (!session->abandon_reason) session->abandon_reason = reason;
     buffer_.wake_waiters();
   }
   if (session->outcome || std::exchange(session->is_abort_requested, true)) return;
@@ -530,6 +531,11 @@ void EpochTracker::record_outcome(EpochSession& session, Result<CommitResult> ou
 Task<Result<CommitResult>> EpochTracker::wait_for_decision(std::shared_ptr<RankSession> rank) {
   EpochSession& session = *rank->epoch;
   if (!session.outcome) co_await session.on_change.wait();
+  // Only the leader can close the epoch's number, but a model can continue without that.
+  if (!session.outcome && rank->is_checkpoint && session.abandon_reason) {
+    co_return make_error(ErrorCode::kEpochAborted, "epoch {} cannot commit: {}", session.epoch,
+                         *session.abandon_reason);
+  }
   if (!session.outcome) co_return session.last_unreachable_error;
   Result<CommitResult> outcome = *session.outcome;
   if (outcome.is_ok()) outcome->acknowledgement_time = rank->acknowledgement_time;

@@ -99,6 +99,8 @@ struct EpochSession : BatchEpoch {
   GroupList written_groups;          // By all ranks of this client.
   RankWrites::PartNames part_names;  // Of the ranks' updates, for the message of a conflict.
   bool is_abort_requested = false;
+  // The reason for which a rank has aborted before its finish. The epoch then cannot commit.
+  std::optional<std::string> abandon_reason;
   bool has_unanswered_claim = false;  // See claim_file_records().
   bool has_conflict = false;          // The cause of the abort in `outcome`.
   std::optional<Result<CommitResult>> outcome;
@@ -137,6 +139,7 @@ struct RankSession {
   std::shared_ptr<EpochSession> epoch;  // Set by the join, before a caller sees the session.
   bool may_conflict = false;            // Likewise. See wire::JoinEpochResponse.
   DependencyList dependencies;
+  std::atomic<bool> is_checkpoint = false;  // Its number came from the leader, and is never reused.
   std::atomic<bool> is_commit_called = false;
   std::atomic<bool> is_outcome_observed = false;
   uint64_t logical_bytes = 0;  // Belongs to the rank's task until it finishes, then to the loop.
