@@ -383,6 +383,7 @@ Task<Result<ContainerClient>> ClientCore::open_container(std::string name) {
   CO_RETURN_IF_ERROR(validate_name("container name", name));
   wire::Message request;
   request.mutable_get_container()->set_name(std::move(name));
+  request.mutable_get_container()->set_accepts_lower_bound(true);
   if (context_->options.prunes_pins) {
     *request.mutable_get_container()->mutable_process() = context_->options.process;
   }

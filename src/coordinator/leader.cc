@@ -143,7 +143,14 @@ void Leader::deny_request(const Requester& requester, Callback<> send_denial) {
 void Leader::handle_salvage(const stored::RestorePins& report) {
   if (report.restart_count() != context_.state.get_revision().majority_restart_count()) return;
   verifier_.record_salvage(report);
-  if (verifier_.is_log_current()) pins_.restore_pins(report);
+  waiting_salvages_[report.coordinator()] = report;
+  restore_salvaged_pins();
+}
+
+void Leader::restore_salvaged_pins() {
+  if (waiting_salvages_.empty() || !verifier_.is_log_current()) return;
+  for (const auto& [index, report] : std::exchange(waiting_salvages_, {}))
+    pins_.restore_pins(report);
 }
 
 void Leader::hold_request(const Requester& requester, wire::Message request,
@@ -159,6 +166,7 @@ void Leader::hold_request(const Requester& requester, wire::Message request,
 }
 
 void Leader::release_held_requests() {
+  restore_salvaged_pins();  // Otherwise these requests would find running coordinators absent.
   while (!held_requests_.empty()) {
     const Duration age = context_.get_time() - held_requests_.front().arrival_time;
     if (verifier_.has_verdict() ? context_.proposer.is_congested()

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -61,6 +62,7 @@ class Leader {
 
   bool may_use_unconfirmed_log(const wire::Message& request) const;
   void hold_request(const Requester& requester, wire::Message request, Callback<> send_denial = {});
+  void restore_salvaged_pins();
   void release_held_requests();
   void dispatch_request(const Requester& requester, wire::Message request);
   void propose_format(const ClusterDefinition& cluster);
@@ -110,8 +112,9 @@ class Leader {
   size_t proposed_registration_cost_ = 0;
   std::deque<HeldRequest> held_requests_;  // Until the servers confirm the log.
   size_t held_byte_count_ = 0;
-  uint64_t outage_ms_ = context_.state.get_outage_ms();  // Until the last update.
-  std::optional<uint64_t> outage_start_uptime_ms_;       // Of that update, during an outage.
+  std::map<uint32_t, stored::RestorePins> waiting_salvages_;  // Likewise, by coordinator.
+  uint64_t outage_ms_ = context_.state.get_outage_ms();       // Until the last update.
+  std::optional<uint64_t> outage_start_uptime_ms_;            // Of that update, during an outage.
   std::unique_ptr<Timer> tick_timer_;
 };
 

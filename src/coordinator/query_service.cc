@@ -21,14 +21,24 @@ constexpr size_t kPageBytes = size_t{1} << 20;
 constexpr int kMaxDetailsCount = 64;  // Per page. Each visits the reports of all servers.
 constexpr uint64_t kMaxId = std::numeric_limits<uint64_t>::max();
 
-std::optional<wire::EpochInfo> describe_lost_epoch(const Container& container,
+std::optional<wire::EpochInfo> describe_lost_epoch(const Lineage& lineage,
+                                                   const Container& container,
                                                    const wire::GetEpochRequest& query) {
   if (!query.has_origin()) return std::nullopt;
-  return container.describe_lost_epoch(query.epoch(), query.origin());
+  std::optional<wire::EpochInfo> info =
+      container.describe_lost_epoch(query.epoch(), query.origin());
+  // The lineage remembers far more leaderships than a container does.
+  const wire::OpeningPosition& position = query.origin().opening_position();
+  if (info && info->state() == wire::EpochInfo::UNKNOWN &&
+      lineage.remembers_revision(position.next_revision(), position.leadership())) {
+    return std::nullopt;
+  }
+  return info;
 }
 
 // A request that waits for an unpublished commit has no answer in the published state.
 CommitPublisher::Fallback select_fallback(const Container& container, const Message& request) {
+  if (request.get_container().accepts_lower_bound()) return CommitPublisher::Fallback::kLowerBound;
   const bool awaits_commit = request.wait_for_epoch().epoch() > container.get_visible_epoch() ||
                              (request.get_epoch().wait_for_decision() &&
                               container.get_outcomes().get_state(request.get_epoch().epoch()) ==
@@ -97,7 +107,7 @@ void QueryService::handle_request(const Requester& requester, Message request) {
     if (container &&
         (container->get_outcomes().get_state(query.epoch()) != wire::EpochInfo::UNKNOWN ||
          (query.wait_for_decision() && container->get_open_epochs().contains(query.epoch()))) &&
-        !describe_lost_epoch(*container, query)) {
+        !describe_lost_epoch(context_.state.get_lineage(), *container, query)) {
       answer_request(requester, request);
       return;
     }
@@ -146,7 +156,8 @@ std::optional<Reply> QueryService::query_container(const Requester& requester,
                                                    const Message& request) {
   Message response;
   if (request.has_get_epoch()) {
-    if (auto lost = describe_lost_epoch(container, request.get_epoch())) {
+    if (auto lost =
+            describe_lost_epoch(context_.state.get_lineage(), container, request.get_epoch())) {
       *response.mutable_epoch_info() = *std::move(lost);
       return response;
     }

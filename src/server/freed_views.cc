@@ -57,7 +57,8 @@ Status FreedViews::check_replica(ReplicaId replica) const {
   if (!views) return {};
   return make_error(ErrorCode::kUnavailable,
                     "it freed epoch {} of container {} after a deletion that the coordinators have "
-                    "lost; if no member has that epoch, delete its snapshots and pins again",
+                    "lost; if no member has that epoch, delete its snapshots and pins again, and "
+                    "start or replace any absent coordinator",
                     *views->epochs.begin(), replica.container);
 }
 

@@ -88,6 +88,20 @@ TEST_F(LostEntriesTest, LostPinPreventsTheDeletionOfItsContainer) {
   EXPECT_EQ(send_request("delete_container <container: 1>"), "ok");
 }
 
+// The leader holds the request until the restart is confirmed.
+TEST_F(LostEntriesTest, RefusalOfADeletionNamesOnlyTheAbsentCoordinator) {
+  stop_coordinators();
+  set_disk_failures(6, simulation::DiskFailure::kHung);
+  start_majority();
+  LeaderChannel channel(simulation.add_node("operator"), definition);
+  Completion<Response> completion;
+  channel.call(parse_text("delete_container <container: 1>"), 1min, completion.make_callback());
+  simulation.run_for(1s);
+  set_disk_failures(6, simulation::DiskFailure::kNone);
+  EXPECT_THAT(simulation.run_task(std::move(completion)).status().message(),
+              HasSubstr("only coordinators 2 know"));
+}
+
 TEST_F(LostEntriesTest, LostRenewalStillExtendsItsPin) {
   ASSERT_EQ(send_request("acquire_pin <container: 1 pin: 7 holder <client_id: 1> "
                          "time_to_live_ms: 8000>"),

@@ -1,4 +1,6 @@
 // Two of three coordinators resume without the third, with the witnesses as their evidence.
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/state/witness_set.h"
 #include "log_loss/majority_restart_fixture.h"
 
@@ -360,6 +362,16 @@ TEST_F(LostCommitRebuildTest, ServerThatMissed65LeadershipsServesNoLostCommit) {
   EXPECT_THAT(rebuild_log()->undecided, testing::ElementsAre(StartsWith("servers 0, 4, 8 have")));
 }
 
+TEST_F(LostCommitRebuildTest, ServersThatMissed65LeadershipsStopNoCommit) {
+  ASSERT_NO_FATAL_FAILURE(reuse_epoch_after_restore(/*leadership_count=*/64));
+  ASSERT_EQ(install_log(*rebuild_log()).to_string(), "ok");
+  set_rack_running(0, true);
+  simulation.run_for(10s);
+  EXPECT_THAT(describe_problems(*server_nodes[0]), HasSubstr("too many leader changes"));
+  EXPECT_EQ(commit_epoch(200'000).to_string(), "ok");
+  EXPECT_EQ(check_snapshot(), "epoch 200000");
+}
+
 TEST_F(LostCommitRebuildTest, ServerThatAForcedRebuildAdmitsServesNoLostCommit) {
   ASSERT_NO_FATAL_FAILURE(reuse_epoch_after_restore(/*leadership_count=*/64));
   set_rack_running(0, true);
@@ -449,6 +461,18 @@ TEST_F(LostCommitRebuildTest, RebuildCommitsNoEpochThatARestoredLogReportedAsAbo
   replace_logs({});
   start_nodes();
   EXPECT_THAT(rebuild_log().status().to_string(), HasSubstr("two histories"));
+}
+
+// See journal/bugs/coordinators/read-only-coordinator-cannot-start.md.
+TEST_F(MajorityRestartTest, KnownIssueCoordinatorStartsOnAReadOnlyDisk) {
+  stop_coordinator(2);
+  simulation::SimulatedNode& node = *coordinator_nodes[2];
+  node.restart();
+  node.get_disk().get_options().failure = simulation::DiskFailure::kMountedReadOnly;
+  const auto coordinator = simulation.run_task(coordinator::Coordinator::start(
+      node, node.get_disk(),
+      {.cluster = definition, .index = 2, .listen_address = node.get_name()}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(coordinator.status().to_string(), "ok"), "io_error");
 }
 
 class ThreeWitnessRestartTest : public MajorityRestartTest {

@@ -1,4 +1,6 @@
 // Servers whose last revisions a majority restart has lost.
+#include <gtest/gtest-spi.h>
+
 #include "log_loss/majority_restart_fixture.h"
 
 namespace epochstore::log_loss {
@@ -115,6 +117,48 @@ TEST_F(MajorityRestartTest, GroupThatHasFreedAnEpochEverywhereKeepsTheOthers) {
   ASSERT_TRUE(call_leader(deletion).is_ok());
   simulation.run_for(5s);
   EXPECT_THAT(describe_status(), testing::Not(HasSubstr("problems")));
+}
+
+// The publication of epoch 3 releases epoch 1, and only the members of group 0 apply it.
+TEST_F(MajorityRestartTest, KnownIssueRestartHoldsNoEpochThatALostPublicationHasFreed) {
+  ASSERT_EQ(commit_epoch(2).to_string(), "ok");
+  const wire::GroupEntry group =
+      call_leader(parse_text("get_cluster_map <>"))->message.cluster_map().groups(0);
+  std::vector<uint32_t> members, other_servers;
+  for (uint32_t server = 0; server < server_nodes.size(); ++server) {
+    const bool is_member = std::ranges::count(group.members(), server, &wire::Member::server);
+    (is_member ? members : other_servers).push_back(server);
+  }
+  begin_lost_entries();
+  const double commit_count = count_commits();
+  const auto writer = make_client();
+  TaskScope tasks;
+  tasks.spawn(write_epoch(*writer, 3, 0, kChunkCount), [](const Status&) {});
+  expected_contents[3] = std::string(kChunkCount * kChunkBytes, '\3');
+  ASSERT_TRUE(simulation.run_until([&] { return count_commits() > commit_count; }));
+  for (const uint32_t server : other_servers) {
+    auto& options = server_nodes[server]->get_disk().get_options();
+    options.min_latency = options.max_latency = 50ms;
+  }
+  simulation.run_for(20ms);
+  old_log_ = copy_logs()[0];
+  for (const uint32_t server : other_servers) {
+    for (const auto* node : coordinator_nodes) {
+      simulation.get_network().block_link(node->get_host(), server_nodes[server]->get_host());
+    }
+  }
+  simulation.run_for(10s);
+  end_lost_entries();
+  stop_servers();
+  simulation.get_network().unblock_all_links();
+  for (const uint32_t server : other_servers) start_server(server);
+  start_majority();
+  for (const uint32_t server : members) start_server(server);
+  simulation.run_for(20s);
+  ASSERT_EQ(sum_metric("rejoins_after_lost_revisions_total"), 3);
+  ASSERT_EQ(check_snapshot(), "epoch 3");
+  const std::string result = check_snapshot({.epoch = 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasSubstr("snapshot_released")), "not complete");
 }
 
 TEST_P(RejoinTest, ServerUndoesALostCommitAndKeepsTheEarlierOnes) {

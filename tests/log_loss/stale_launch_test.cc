@@ -40,6 +40,26 @@ class StaleLaunchTest : public testing::Test, public TestCluster {
       ASSERT_EQ(commit(**simulation.run_task(container.open_epoch(epoch, {"new"}))), "ok");
     }
   }
+  void evict_opening_positions() {
+    for (EpochNumber epoch = 2000; epoch < 2064; ++epoch) {
+      restore_backup(replace_logs({}));
+      ASSERT_EQ(commit_epoch(epoch, 0, /*chunk_count=*/1).to_string(), "ok");
+    }
+  }
+  // The launch does not learn of the decision.
+  void commit_and_suspend(client::RankWriter& writer) {
+    for (const auto* coordinator : coordinator_nodes) {
+      simulation.get_network().block_link(coordinator->get_host(), node_.get_host());
+    }
+    writer.finish();
+    simulation.run_for(2s);
+    node_.pause();
+    simulation.get_network().reset_connections(node_.get_host());  // Drops the queued decision.
+  }
+  void resume_launch() {
+    simulation.get_network().unblock_all_links();
+    node_.resume();
+  }
 
   simulation::SimulatedNode& node_ = simulation.add_node("stale-launch");
   client::ClientCore core_{node_, definition, {}};
@@ -134,19 +154,33 @@ TEST_F(StaleLaunchTest, CommitWithAForgottenOriginIsNotItsOwn) {
 
 TEST_F(StaleLaunchTest, LearnsOfAnOldCommitFromALogThatHasItsJoin) {
   const auto writer = *open_epoch(2);
-  for (const auto* coordinator : coordinator_nodes) {
-    simulation.get_network().block_link(coordinator->get_host(), node_.get_host());
-  }
-  writer->finish();
-  simulation.run_for(2s);
-  node_.pause();
-  simulation.get_network().reset_connections(node_.get_host());  // Drops the queued decision.
+  commit_and_suspend(*writer);
   evict_outcome_details(/*first_epoch=*/3);
   restore_backup(replace_logs({}));  // A restart on the current logs.
-  simulation.get_network().unblock_all_links();
-  node_.resume();
+  resume_launch();
   EXPECT_EQ(commit(*writer), "ok");
   EXPECT_EQ(open_epoch(5000).status().to_string(), "ok");
+}
+
+TEST_F(StaleLaunchTest, LearnsOfAnOldCommitAfter64Leaderships) {
+  const auto writer = *open_epoch(2);
+  commit_and_suspend(*writer);
+  evict_outcome_details(/*first_epoch=*/3);
+  evict_opening_positions();
+  resume_launch();
+  EXPECT_EQ(commit(*writer), "ok");
+  EXPECT_EQ(open_epoch(5000).status().to_string(), "ok");
+}
+
+TEST_F(StaleLaunchTest, OldCommitOfAReusedNumberIsNotItsOwnAfter64Leaderships) {
+  const Images backup = copy_logs();
+  const auto writer = *open_epoch(2);
+  node_.pause();
+  restore_backup(backup);
+  evict_outcome_details(/*first_epoch=*/2);
+  evict_opening_positions();
+  node_.resume();
+  EXPECT_THAT(commit(*writer), HasSubstr("no longer recorded"));
 }
 
 // A client takes the answer to its abort as the decision, if that arrives first.

@@ -12,7 +12,8 @@ Status: limit
   sends that with its Raft messages. A leader hides a commit if a majority of the processes that follow it vouch for the time since its
   decision. A coordinator that restarts takes the value from the leader once it has recovered, so it survives a rolling restart.
 - **Cost:** about 12 bytes per Raft message.
-- **Limit:** readers still wait if a majority of the coordinators restarts together, with the same two faults of the servers. The running
+- **Third fix:** `open_container` states that it accepts a lower bound of the epoch, and so no longer waits. A new process can then pin a named snapshot.
+- **Limit:** queries, listings and pins of the newest epoch still wait if a majority of the coordinators restarts together, with the same two faults of the servers. The running
   nodes then have the same state as after a restore of a backup that lacks the publication, with the stopped server as the second witness.
   Hiding the commit would lower the epoch in that history, and showing it would publish a commit that one domain has recorded.
 - **The wait has no bound since 0.9.0.** It used to end when the drives counted as failed, and the leader then hid the commit. In the history with the restore,
@@ -23,5 +24,5 @@ Status: limit
 | hide the commit after a shorter timeout | a restored log with a slow drive would again hide a commit that had returned |
 | trust the leader's own process | built; `CoordinatorThatOutlivesARestoreHidesNoCommit` then gets the earlier epoch |
 
-- **Tests:** in `PublicationTest`, that one, `InheritedCommitDelaysNoReader` and `InheritedCommitDelaysNoPinOfANamedSnapshot`.
-- **Expected to fail:** `PublicationTest.KnownIssueRestartOfAllCoordinatorsDoesNotDelayOpenContainer`.
+- **Tests:** in `PublicationTest`, that one, `InheritedCommitDelaysNoReader`, `InheritedCommitDelaysNoPinOfANamedSnapshot` and
+  `RestartOfAllCoordinatorsDoesNotDelayOpenContainer`, which also shows the limit.

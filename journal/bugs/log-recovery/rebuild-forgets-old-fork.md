@@ -8,7 +8,7 @@ Status: fixed
 - **Cause:** a record lists 64 leaderships. The rebuilt log admits every earlier revision, and the server compares only epoch numbers.
 - **Fix:** the rebuilt log admits only revisions whose leadership some record has. A rebuild that includes a record from before the newest one's list needs `--force`, and names its
   server. So an intact server is never locked out: a further rebuild admits it.
-- **Cost:** if such a server returns after a rebuild, the log counts as stale until the server is emptied or the log is rebuilt again.
+- **Cost:** if such a server returns after a rebuild, it is refused until it is emptied or the log is rebuilt again. At first [the log counted as stale too](old-server-stops-rebuilt-log.md).
 - **Sibling:** a forced rebuild, or one from records of 0.8.0 alone, [still admitted the commit](forced-rebuild-serves-lost-commit.md).
 
 | Option | Result |

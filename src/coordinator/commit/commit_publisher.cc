@@ -144,14 +144,15 @@ void CommitPublisher::send_after_publication(uint64_t container, std::vector<Req
   if (reply.is_ok()) catalogs_.add_catalog_epoch(container, *reply);
   const std::vector<const Container*> awaited = list_awaited_containers(container, reply);
   if (awaited.empty()) return context_.connections.send_responses(requesters, reply);
-  const auto has_published_state = [this](const Container* state) {
-    return state->get_visible_epoch() <= state->get_published_epoch() && may_hide_commits(*state);
+  const auto has_published_state = [&](const Container* state) {
+    return state->get_visible_epoch() <= state->get_published_epoch() &&
+           (fallback == Fallback::kLowerBound || may_hide_commits(*state));
   };
   const auto is_overdue = [this](const Container* state) {
     return overdue_epochs_[state->get_id()] > state->get_published_epoch();
   };
   std::optional<Reply> published_reply;
-  if (fallback == Fallback::kPublishedState && std::ranges::all_of(awaited, has_published_state)) {
+  if (fallback != Fallback::kNone && std::ranges::all_of(awaited, has_published_state)) {
     published_reply = hide_unpublished_commits(container, reply);
     if (std::ranges::any_of(awaited, is_overdue)) {
       return context_.connections.send_responses(requesters, *published_reply);

@@ -20,7 +20,8 @@ namespace epochstore::coordinator {
 class CommitPublisher {
  public:
   // What a client gets if a publication takes longer than suspect_timeout.
-  enum class Fallback : uint8_t { kNone, kPublishedState };
+  // kLowerBound is the published state of this log, even without may_hide_commits().
+  enum class Fallback : uint8_t { kNone, kPublishedState, kLowerBound };
 
   CommitPublisher(LeaderContext& context, WitnessTracker& witnesses, const CatalogMonitor& catalogs,
                   const LogContinuity& continuity);

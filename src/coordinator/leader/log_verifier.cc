@@ -40,6 +40,7 @@ std::set<ServerId> LogVerifier::list_refusing_servers() const {
 
 void LogVerifier::record_registration(const wire::RegisterServerRequest& request,
                                       const Status& result) {
+  if (context_.state.get_lineage().is_unverifiable(request, result)) return;
   const bool is_later = context_.state.get_lineage().proves_later_state(request, result);
   if (is_later) later_servers_.emplace(request.server());
   if (is_later || result.code() == ErrorCode::kVersionMismatch) {

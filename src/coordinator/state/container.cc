@@ -171,7 +171,10 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
   response.set_map_version(epoch.get_open_map_version());
   response.set_open_unix_ms(epoch.describe_epoch().open_unix_ms());
   if (const auto& positions = epochs_.get_opening_positions(); !positions.empty()) {
-    *response.mutable_opening_position() = positions.back();
+    wire::OpeningPosition& position = *response.mutable_opening_position() = positions.back();
+    if (context.allows_protocol_9() && position.leadership() == context.leadership) {
+      position.set_next_revision(context.revision);
+    }
   }
   response.set_writer_timeout_ms(
       epoch.join_ranks(request, timeout_ms, context.principal.credential_id, context.unix_ms));

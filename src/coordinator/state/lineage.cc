@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "protocol/container_record.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -119,6 +120,16 @@ std::vector<wire::Leadership> Lineage::list_leaderships(int max_count, int end_i
   return leaderships;
 }
 
+const stored::Lineage::RebuildLimit* Lineage::find_exceeded_limit(
+    const wire::RegisterServerRequest& request) const {
+  const uint64_t number = get_base_number(request.revision());
+  const auto limit = std::ranges::find_if(state_.rebuild_limits(), [&](const auto& entry) {
+    return entry.server() == request.server() && entry.max_number() < number &&
+           number < state_.rebuild_number();
+  });
+  return limit == state_.rebuild_limits().end() ? nullptr : &*limit;
+}
+
 Status Lineage::check_registration(const wire::RegisterServerRequest& request) const {
   const wire::LogRevision& revision = request.revision();
   if (revision.log_id() == 0) return {};
@@ -128,18 +139,14 @@ Status Lineage::check_registration(const wire::RegisterServerRequest& request) c
                       "{:016x}",
                       state_.log_id(), request.server(), revision.log_id());
   }
-  // A rebuild replaces all pins, so it need not have seen the revisions that added them.
-  const uint64_t number = revision.number() - revision.pin_revision_count();
-  for (const stored::Lineage::RebuildLimit& limit : state_.rebuild_limits()) {
-    if (limit.server() == request.server() && limit.max_number() < number &&
-        number < state_.rebuild_number()) {
-      return make_error(
-          ErrorCode::kVersionMismatch,
-          "the coordinators' log was rebuilt without server {}, which may hold groups "
-          "that have moved since revision {}",
-          request.server(), limit.max_number());
-    }
+  if (const stored::Lineage::RebuildLimit* limit = find_exceeded_limit(request)) {
+    return make_error(ErrorCode::kVersionMismatch,
+                      "the coordinators' log was rebuilt without server {}, which may hold groups "
+                      "that have moved since revision {}",
+                      request.server(), limit->max_number());
   }
+  // A rebuild replaces all pins, so it need not have seen the revisions that added them.
+  const uint64_t number = get_base_number(revision);
   if (number <= state_.forgotten_through()) return {};
   const auto& revisions = state_.last_revisions();
   const bool precedes_rebuild = revision.number() < state_.rebuild_number();
@@ -160,10 +167,24 @@ Status Lineage::check_registration(const wire::RegisterServerRequest& request) c
         "needed copy, and start it on another one",
         request.server(), revision.number());
   }
+  if (remembers_revision(number, /*leadership=*/0)) {
+    return make_error(ErrorCode::kVersionMismatch,
+                      "server {} missed too many leader changes before the coordinators' log was "
+                      "rebuilt, so its revision {} cannot be verified: start it on another data "
+                      "directory",
+                      request.server(), revision.number());
+  }
   return make_error(ErrorCode::kVersionMismatch,
                     "the coordinators' log is stale: it lacks revision {}, which server {} has "
                     "applied",
                     revision.number(), request.server());
+}
+
+bool Lineage::is_unverifiable(const wire::RegisterServerRequest& request,
+                              const Status& result) const {
+  return result.code() == ErrorCode::kVersionMismatch &&
+         request.revision().log_id() == state_.log_id() && !find_exceeded_limit(request) &&
+         remembers_revision(get_base_number(request.revision()), /*leadership=*/0);
 }
 
 bool Lineage::proves_later_state(const wire::RegisterServerRequest& request,
@@ -171,7 +192,7 @@ bool Lineage::proves_later_state(const wire::RegisterServerRequest& request,
   if (state_.log_id() == 0) return false;
   if (result.is_ok()) return request.refused_log_id() == state_.log_id();
   return result.code() == ErrorCode::kVersionMismatch &&
-         request.revision().log_id() == state_.log_id();
+         request.revision().log_id() == state_.log_id() && !is_unverifiable(request, result);
 }
 
 void Lineage::set_refusal(uint32_t server, bool is_refusing) {

@@ -25,6 +25,11 @@ class Lineage {
   std::vector<wire::Leadership> list_leaderships(int max_count) const;
   // True also for a revision whose leadership is forgotten, and for number 0.
   bool has_revision(uint64_t number, uint64_t leadership) const;
+  // The same, but false for those. A rebuild gives leadership 0 to the revisions that it cannot
+  // verify.
+  bool remembers_revision(uint64_t number, uint64_t leadership) const {
+    return number > state_.forgotten_through() && has_revision(number, leadership);
+  }
   // Makes a revision, which a restart quorum must record before the log serves. The hold then
   // awaits all coordinators of the roster.
   void add_majority_restart(uint64_t leadership, uint64_t uptime_ms);
@@ -49,6 +54,9 @@ class Lineage {
   // what to undo. Empty otherwise, and if a rebuild may have left the revision out instead.
   std::vector<wire::Leadership> list_fork_leaderships(
       const wire::RegisterServerRequest& request) const;
+  // Whether that check has failed only because the server's revision precedes the leaderships that
+  // a rebuild has found. That says nothing against this log.
+  bool is_unverifiable(const wire::RegisterServerRequest& request, const Status& result) const;
   // Whether a registration with `result` shows that the server has a later state of this very log.
   bool proves_later_state(const wire::RegisterServerRequest& request, const Status& result) const;
   const auto& get_refusing_servers() const { return state_.refusing_servers(); }
@@ -65,6 +73,8 @@ class Lineage {
   }
 
  private:
+  const stored::Lineage::RebuildLimit* find_exceeded_limit(
+      const wire::RegisterServerRequest& request) const;
   std::vector<wire::Leadership> list_leaderships(int max_count, int end_index) const;
 
   stored::Lineage state_;

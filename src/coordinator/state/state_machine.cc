@@ -298,9 +298,11 @@ Status StateMachine::register_server(const stored::RegisterServer& command) {
     RETURN_IF_ERROR(membership_.add_server(addition));
   }
   if (status.is_ok() || is_rejoining) status = membership_.register_server(command);
+  const bool is_refusing = lineage_.proves_later_state(command.request(), status) ||
+                           (!allows_protocol_9(membership_.get_map()) &&
+                            lineage_.is_unverifiable(command.request(), status));
   // A server that this log cannot register could never end its refusal.
-  if (lineage_.proves_later_state(command.request(), status) &&
-      server.value < membership_.get_server_count() &&
+  if (is_refusing && server.value < membership_.get_server_count() &&
       membership_.get_server(server).state() != wire::ServerEntry::REMOVED) {
     lineage_.set_refusal(server.value, /*is_refusing=*/true);
   }
@@ -639,9 +641,9 @@ Status StateMachine::check_no_lost_pins(const Container& container) const {
   const auto& coordinators = lineage_.get_awaited_coordinators();
   if (coordinators.empty() || container.get_retention().get_hold_epochs().empty()) return {};
   return make_error(ErrorCode::kConflict,
-                    "container {} may have pins that only coordinators {} know, which have been "
-                    "absent since most coordinators restarted; start or replace them, or set force "
-                    "(--force) to give up those pins",
+                    "container {} may have pins that only coordinators {} know, which have not "
+                    "reported them since most coordinators restarted; start or replace those that "
+                    "are down, or set force (--force) to give up those pins",
                     quote_text(container.get_name()), fmt::join(coordinators, ", "));
 }
 
