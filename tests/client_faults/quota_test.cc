@@ -209,8 +209,7 @@ TEST_F(ClientFaultsTest, QuotaStopsAClientThatReportsNoBytes) {
   EXPECT_THAT(commit_elements(2, /*reports_bytes=*/false), testing::HasSubstr("quota_exceeded"));
 }
 
-// See journal/bugs/space/modified-client-bypasses-quota.md.
-TEST_F(ClientFaultsTest, KnownIssueQuotaBoundsTheTombstonesOfAbsentKeys) {
+TEST_F(ClientFaultsTest, QuotaBoundsTheTombstonesOfAbsentKeys) {
   start_cluster(3);
   const ContainerClient container = *run(core_->create_container("small", {.quota_bytes = 1000}));
   const auto writer = *run(container.open_epoch(1, {"run"}));
@@ -219,8 +218,61 @@ TEST_F(ClientFaultsTest, KnownIssueQuotaBoundsTheTombstonesOfAbsentKeys) {
     const Record record{.kind = RecordKind::kDeleteKey, .object = {1, 1}, .key = key};
     ASSERT_TRUE(run(writer->add_record(GroupId(0), record)).is_ok());
   }
-  const bool has_committed = run(writer->commit()).is_ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_committed), "has_committed");
+  EXPECT_THAT(run(writer->commit()).status().to_string(), testing::HasSubstr("quota_exceeded"));
+}
+
+TEST_F(ClientFaultsTest, QuotaBoundsRepeatedEpochsOfMaintenancePuts) {
+  start_cluster(3);
+  const ContainerClient container = *run(core_->create_container("small", {.quota_bytes = 1000}));
+  const std::string value(50'000, 'v');
+  Status status;
+  EpochNumber epoch = 0;
+  while (status.is_ok() && epoch < 40) {
+    const auto writer = *run(container.open_epoch(++epoch, {"run"}));
+    const std::string key = std::to_string(epoch);
+    ASSERT_TRUE(
+        run(writer->add_record(GroupId(0), make_maintenance_put({1, 1}, key, value))).is_ok());
+    status = run(writer->commit()).status();
+  }
+  EXPECT_THAT(status.to_string(), testing::HasSubstr("quota_exceeded"));
+  EXPECT_LT(epoch, 20);
+  EXPECT_TRUE(run((*run(container.open_epoch(++epoch, {"run"})))->commit()).is_ok());
+}
+
+TEST_F(ClientFaultsTest, ContainerFarAboveALoweredQuotaDeletesAllItsKeys) {
+  constexpr int kKeyCount = 20'000;
+  start_cluster(3);
+  const auto change_keys = [&](EpochNumber epoch, int first_index, int end_index) {
+    const auto writer = open_epoch(epoch);
+    const auto table = *run(writer->require_key_value("table"));
+    for (int index = first_index; index < end_index; ++index) {
+      const std::string key = fmt::format("{:40}", index);
+      EXPECT_TRUE(run(epoch == 1 ? writer->put(*table, key, std::string(40, 'v'))
+                                 : writer->delete_keys(*table, {&key, 1}))
+                      .is_ok());
+    }
+    return run(writer->commit()).status().to_string();
+  };
+  ASSERT_EQ(change_keys(1, 0, kKeyCount), "ok");
+  ASSERT_TRUE(run(container_->set_quota(1)).is_ok());
+  EXPECT_EQ(change_keys(2, 0, 1), "ok");
+  simulation_.run_for(1min);
+  EXPECT_EQ(change_keys(3, 1, kKeyCount), "ok");
+}
+
+// See journal/bugs/space/modified-client-bypasses-quota.md.
+TEST_F(ClientFaultsTest, KnownIssueQuotaBoundsTheTombstonesOfAnUnfinishedEpoch) {
+  start_cluster(3);
+  const ContainerClient container = *run(core_->create_container("small", {.quota_bytes = 1000}));
+  const auto writer = *run(container.open_epoch(1, {"run"}));
+  Status status;
+  for (int index = 0; index < 5000 && status.is_ok(); ++index) {
+    const std::string key = fmt::format("{:1000}", index);
+    const Record record{.kind = RecordKind::kDeleteKey, .object = {1, 1}, .key = key};
+    status = run(writer->add_record(GroupId(0), record));
+    if (index % 100 == 0) simulation_.run_for(1s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.is_ok()), "status.is_ok()");
 }
 
 }  // namespace

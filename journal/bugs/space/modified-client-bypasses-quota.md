@@ -14,13 +14,26 @@ Status: open
 - **Cost:** a field of wire version 6. A server decodes each batch up to its first record with data.
 - **Tests:** `ClientFaultsTest.QuotaStopsAClientThatReportsNoBytes` and `SpaceReserveTest.DataBytes*`.
 
+## Data that is disguised as deletions
+
+Tombstones, puts with `kMaintenanceRegion` and declarations without `is_creation` count as 0, and any amount of them committed.
+
+- **Fix:** the leader also sums all batches of the epoch, from the sizes that the seal reports already had. That sum plus the used bytes may reach 16 times the quota, and 32 KiB per group.
+  For a container above its quota, its size replaces the quota. The limit is fixed until the quota or the leader changes, so repeated epochs do not raise it.
+- **Why 16:** the tombstone of a short key, in a batch of its own, takes about ten times the stored key. That is an estimate from the formats.
+- **Cost:** an epoch that deletes far more keys than the quota could hold aborts, and must be divided.
+- **Tests:** `ClientFaultsTest.QuotaBounds*` and `ContainerFarAboveALoweredQuotaDeletesAllItsKeys`.
+
+| Option | Verdict |
+|---|---|
+| an allowance per epoch | A client can repeat the epoch. |
+| a ceiling from the quota alone | It stops the deletions of a container whose quota was lowered. |
+| count maintenance puts as data | `loss discard` would abort at the quota, and declarations or long keys would carry the data instead. |
+
 ## Still open
 
-- A put with `kMaintenanceRegion`, a deletion marker and a declaration without `is_creation` count as deletions, whatever they hold.
-  Only a client can tell that such a put copies a stored attribute. `SpaceReserveTest.KnownIssueValueMarkedAsMaintenanceCountsAsData` shows it.
-- Servers accept any amount of tombstones, and of batches of epochs that they do not know, since they are not told of joins.
-  A fix needs a space grant from the leader for each open epoch. `ClientFaultsTest.KnownIssueQuotaBoundsTheTombstonesOfAbsentKeys` shows the former.
-- An allowance per epoch would not bound either, since a client can repeat the epoch. A ceiling on the container's usage would stop the deletions of a container
-  whose quota was lowered. Neither was built.
+- Within that limit, disguised data commits, and each change of the leader raises the limit. `SpaceReserveTest.KnownIssueValueMarkedAsMaintenanceCountsAsData` shows that a server does not count it.
+- Servers accept any amount of batches for an epoch that is never finished, or was never opened, since they are not told of joins. A limit per server would have to allow 1,024 open epochs in one group, and so would bound nothing.
+  A fix needs a space grant from the leader for each open epoch, and was not built. `ClientFaultsTest.KnownIssueQuotaBoundsTheTombstonesOfAnUnfinishedEpoch` shows it.
 
 The remedy is `credential revoke`.

@@ -35,7 +35,8 @@ class Certifier {
   // Some server is suspected, and no other one owes a report or a repair.
   bool awaits_only_suspected_servers() const;
   std::string describe_wait() const;
-  uint64_t sum_data_bytes() const { return tally_->sum_data_bytes(); }
+  uint64_t sum_data_bytes() const { return tally_->sum_bytes(&SealTally::Replica::data_bytes); }
+  uint64_t sum_batch_bytes() const { return tally_->sum_bytes(&SealTally::Replica::batch_bytes); }
 
   EpochNumber get_epoch() const { return id_.epoch; }
   size_t get_group_count() const { return scope_->groups.size(); }

@@ -269,7 +269,9 @@ size_t CommitDriver::evaluate_container(uint64_t container) {
   if (command) {
     const EpochId id{container, certifier.get_epoch()};
     cost += tally_cost;
-    quotas_.record_certified_bytes(id, certifier.sum_data_bytes());
+    if (context_.state.get_containers().at(container).get_settings().quota_bytes() != 0) {
+      quotas_.record_certified_bytes(id, certifier.sum_data_bytes(), certifier.sum_batch_bytes());
+    }
     if (command->has_commit_epoch() && quotas_.describe_excess(id)) return cost;
     certification->is_decision_proposed = true;
     deferral_planner_.record_group_bytes(container, epochs_[id].reports);

@@ -90,6 +90,7 @@ void SealTally::add_report(ServerId server, SealReportPointer report, bool may_c
                      .slot = replica->slot,
                      .digest = entry.digest,
                      .data_bytes = entry.data_bytes,
+                     .batch_bytes = entry.estimated_bytes,
                      .details = entry.details,
                      .has_report = true,
                      .is_complete = may_certify && entry.is_complete};
@@ -213,12 +214,12 @@ bool SealTally::is_base_replicated() const {
   });
 }
 
-uint64_t SealTally::sum_data_bytes() const {
+uint64_t SealTally::sum_bytes(uint64_t Replica::* field) const {
   uint64_t total_bytes = 0;
   for (const Group& group : groups_) {
     uint64_t group_bytes = 0;
     for (const Replica& replica : group.replicas) {
-      if (group.is_copy(replica)) group_bytes = std::max(group_bytes, replica.data_bytes);
+      if (group.is_copy(replica)) group_bytes = std::max(group_bytes, replica.*field);
     }
     total_bytes += group_bytes;
   }

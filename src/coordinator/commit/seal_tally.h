@@ -26,6 +26,7 @@ class SealTally {
     uint32_t slot = 0;
     Digest digest;
     uint64_t data_bytes = 0;
+    uint64_t batch_bytes = 0;  // See wire::SealReport::Group::estimated_bytes.
     // For the fields that most entries lack. The tally keeps their report.
     const wire::SealReport::Group* details = nullptr;
     bool has_report = false;
@@ -97,8 +98,8 @@ class SealTally {
 
   // Whether each of its groups is complete through the base epoch in kReplicaCount copies.
   bool is_base_replicated() const;
-  // Of one copy of each group; see wire::SealReport::Group::data_bytes.
-  uint64_t sum_data_bytes() const;
+  // Sums `field` over one copy of each group.
+  uint64_t sum_bytes(uint64_t Replica::* field) const;
   void add_certificates(stored::CommitEpoch& command) const;
 
  private:

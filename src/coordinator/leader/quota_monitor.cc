@@ -8,6 +8,11 @@
 namespace epochstore::coordinator {
 namespace {
 
+// A tombstone in a batch of its own can take ten times the stored size of a short key, and that of
+// an object goes to each of its groups.
+constexpr double kDeletionLimitFactor = 16;
+constexpr double kDeletionBytesPerGroup = 32 << 10;
+
 std::vector<std::pair<GroupId, EpochNumber>> list_writes(const Container& container,
                                                          EpochNumber min_epoch) {
   std::vector<std::pair<GroupId, EpochNumber>> writes;
@@ -36,16 +41,58 @@ void QuotaMonitor::record_heartbeat(const Principal& principal,
   }
 }
 
-void QuotaMonitor::record_certified_bytes(EpochId id, uint64_t byte_count) {
+void QuotaMonitor::record_certified_bytes(EpochId id, uint64_t data_bytes, uint64_t batch_bytes) {
   const Container& container = context_.state.get_containers().at(id.container);
-  if (container.get_settings().quota_bytes() == 0) return;
+  watches_[id].batch_bytes = batch_bytes;
   watches_[id].certified_bytes = static_cast<double>(
-      std::max(byte_count, context_.state.find_open_epoch(id)->get_added_bytes()));
+      std::max(data_bytes, context_.state.find_open_epoch(id)->get_added_bytes()));
   if (const auto [entry, is_new] = unreported_usage_.try_emplace(id.container); is_new) {
     entry->second.inherited_writes = list_writes(container, /*min_epoch=*/1);
     entry->second.deadline = context_.get_time() + context_.timeouts.server_failover;
   }
   erase_reported_writes(id.container);
+  update_deletion_limit(container);
+}
+
+double QuotaMonitor::estimate_used_bytes(uint64_t container) const {
+  auto used_bytes = static_cast<double>(space_.estimate_used_bytes(container));
+  if (const UnreportedUsage* usage = find_or_null(unreported_usage_, container)) {
+    for (const auto& [byte_count, writes] : usage->commits) used_bytes += byte_count;
+  }
+  return used_bytes;
+}
+
+// The quota may have been lowered below the used bytes, which must therefore be known.
+void QuotaMonitor::update_deletion_limit(const Container& container) {
+  const uint64_t id = container.get_id();
+  const uint64_t quota_bytes = container.get_settings().quota_bytes();
+  const DeletionLimit* limit = find_or_null(deletion_limits_, id);
+  if (limit && limit->quota_bytes == quota_bytes) return;
+  deletion_limits_.erase(id);
+  if (!unreported_usage_.at(id).inherited_writes.empty()) return;
+  const double base_bytes = std::max(static_cast<double>(quota_bytes), estimate_used_bytes(id));
+  deletion_limits_[id] = {quota_bytes,
+                          kDeletionLimitFactor * base_bytes +
+                              kDeletionBytesPerGroup * container.get_layout().group_count};
+}
+
+std::optional<std::string> QuotaMonitor::describe_deletion_excess(const Container& container,
+                                                                  EpochId id) const {
+  const Watch* watch = find_or_null(watches_, id);
+  const DeletionLimit* limit = find_or_null(deletion_limits_, id.container);
+  if (!watch || watch->batch_bytes == 0 || !limit ||
+      limit->quota_bytes != container.get_settings().quota_bytes()) {
+    return std::nullopt;
+  }
+  const uint64_t used_bytes = space_.estimate_used_bytes(id.container);
+  if (static_cast<double>(used_bytes) + static_cast<double>(watch->batch_bytes) <= limit->max_bytes)
+    return std::nullopt;
+  return fmt::format(
+      "quota_exceeded: container {} has quota_bytes {} and used_bytes {}, and the deletions and "
+      "declarations of epoch {} take {} bytes; the limit of that sum is {:.0f}; delete less per "
+      "epoch, or raise the quota with `epochstore container set`",
+      quote_text(container.get_name()), limit->quota_bytes, used_bytes, id.epoch,
+      watch->batch_bytes, limit->max_bytes);
 }
 
 void QuotaMonitor::record_commit(EpochId id) {
@@ -90,18 +137,16 @@ std::optional<std::string> QuotaMonitor::describe_excess(EpochId id) const {
   const Container& container = context_.state.get_containers().at(id.container);
   const uint64_t quota_bytes = container.get_settings().quota_bytes();
   const double added_bytes = get_added_bytes(id);
-  if (quota_bytes == 0 || added_bytes == 0) return std::nullopt;
+  if (quota_bytes == 0) return std::nullopt;
+  if (added_bytes == 0) return describe_deletion_excess(container, id);
   const double available_bytes = static_cast<double>(quota_bytes) - added_bytes;
   // The commit of a lower epoch can still free space.
   const bool is_next = id.epoch == container.get_open_epochs().begin()->first;
   if (!is_next && available_bytes >= 0) return std::nullopt;
-  auto used_bytes = static_cast<double>(space_.estimate_used_bytes(id.container));
+  const double used_bytes = estimate_used_bytes(id.container);
   const UnreportedUsage* usage = find_or_null(unreported_usage_, id.container);
-  if (usage) {
-    for (const auto& [byte_count, writes] : usage->commits) used_bytes += byte_count;
-  }
   if (used_bytes <= available_bytes) {
-    if (!usage || usage->inherited_writes.empty()) return std::nullopt;
+    if (!usage || usage->inherited_writes.empty()) return describe_deletion_excess(container, id);
     return "waits for the servers to report used_bytes";
   }
   return fmt::format(
@@ -118,10 +163,12 @@ void QuotaMonitor::handle_tick() {
            context_.state.get_containers().at(entry.first.container).get_settings().quota_bytes() ==
                0;
   });
-  std::erase_if(unreported_usage_, [this](const auto& entry) {
+  const auto has_no_quota = [this](const auto& entry) {
     const Container* container = find_or_null(context_.state.get_containers(), entry.first);
     return !container || container->get_settings().quota_bytes() == 0;
-  });
+  };
+  std::erase_if(unreported_usage_, has_no_quota);
+  std::erase_if(deletion_limits_, has_no_quota);
   round_robin_.visit_entries(context_.state.get_containers(), [&](uint64_t /*id*/,
                                                                   const Container& container) {
     if (container.get_settings().quota_bytes() == 0) return size_t{0};
