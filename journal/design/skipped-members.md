@@ -55,7 +55,7 @@ These were reasoned about, and not built.
 ## Cost and limits
 
 - Checkpoints without a pause run at the rate of a server that cannot keep up, from the third on if it has half of the rate.
-- Clients of 0.9.0 know no groups. They skip only the slow servers that no group awaits, and report nothing, so the leader does not know of their gaps in open epochs.
+- Clients of 0.9.0 know no groups. They get [one order for all groups](../bugs/upgrades/slow-server-is-not-skipped.md), and report nothing, so the leader does not know of their gaps in open epochs.
   Until the upgrade is finalized, a leader change forgets the gaps.
 - A heartbeat response has up to two bytes for each awaited group, and a record of the timers ten for each skipped one.
 - The delay keeps growing after the other servers have finished, since with full write buffers the remaining wait is unknown. A late change of the choice can therefore cost more than it saves.

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "flow_control/link_fixture.h"
 
 namespace epochstore::client {
@@ -101,6 +103,24 @@ TEST_F(FlowControlTest, WritersAgreeOnOneOfTwoSlowMembers) {
       {.server_count = 8, .server_mbit = 60, .slow_server_count = 2, .epoch_bytes = 140'000'000});
   EXPECT_LT(run_checkpoint().seconds, 14);  // All three copies would take 28 s.
   EXPECT_EQ(sum_metric("slow_servers_total"), 2);
+}
+
+TEST_F(FlowControlTest, ClientsOfProtocolVersion8LearnBothSlowMembersWithTheirOrders) {
+  start_cluster(
+      {.server_count = 8, .server_mbit = 60, .slow_server_count = 2, .epoch_bytes = 140'000'000});
+  LeaderChannel channel(*coordinator_nodes_[0], cluster_);
+  std::string heartbeat;
+  const auto timer = coordinator_nodes_[0]->start_timer(7s, [&] {
+    wire::Message request;
+    request.mutable_heartbeat();
+    channel.call(std::move(request), {}, [&](Response response) {
+      heartbeat = response->message.heartbeat_response().ShortDebugString();
+    });
+  });
+  run_checkpoint();
+  EXPECT_THAT(heartbeat, testing::ContainsRegex(
+                             "(slow_servers: [01] ){2}skipped_servers: 0 "
+                             "skipped_servers: 1 (skip_orders: [1-9] ){2}.*awaited_groups"));
 }
 
 TEST_F(FlowControlTest, SlowWriterHostMakesNoServerSlow) {

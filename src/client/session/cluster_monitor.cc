@@ -6,6 +6,7 @@
 
 #include "client/session/map_response.h"
 #include "common/error.h"
+#include "common/hash.h"
 #include "common/lookup.h"
 #include "protocol/packed_map.h"
 #include "protocol/timeouts.h"
@@ -104,7 +105,42 @@ const google::protobuf::RepeatedPtrField<wire::Member>& ClusterMonitor::get_memb
 
 bool ClusterMonitor::may_skip(ServerId server, GroupId group) const {
   const auto* const groups = find_or_null(awaited_groups_, server);
-  return groups != nullptr && !std::binary_search(groups->begin(), groups->end(), group.value);
+  if (groups == nullptr) return false;
+  if (!skip_orders_.contains(server)) {
+    return !std::binary_search(groups->begin(), groups->end(), group.value);
+  }
+  const auto get_priority = [&](ServerId id) {
+    return std::pair(skip_orders_.at(id),
+                     compute_hash64({}, uint64_t{group.value} << 32 | id.value));
+  };
+  return std::ranges::none_of(get_members(group), [&](const wire::Member& member) {
+    const ServerId id(member.server());
+    return !member.is_learner() && skip_orders_.contains(id) &&
+           get_priority(id) < get_priority(server);
+  });
+}
+
+void ClusterMonitor::adopt_skip_plan(const wire::HeartbeatResponse& heartbeat) {
+  const auto previous_groups = std::exchange(awaited_groups_, {});
+  skip_orders_.clear();
+  for (const wire::HeartbeatResponse::SlowServer& plan : heartbeat.slow_server_plans()) {
+    awaited_groups_.emplace(plan.server(), plan.awaited_groups());
+  }
+  if (awaited_groups_.empty()) {  // A leader of protocol version 8 sends orders instead.
+    for (const uint32_t server : heartbeat.slow_servers()) awaited_groups_[ServerId(server)];
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
+    const auto& servers = heartbeat.skipped_servers();
+    const auto& orders = heartbeat.skip_orders();
+#pragma GCC diagnostic pop
+    for (int index = 0; index < std::min(servers.size(), orders.size()); ++index) {
+      skip_orders_.emplace(servers[index], orders[index]);
+    }
+  }
+  for (const auto& [server, groups] : awaited_groups_) {
+    if (previous_groups.contains(server)) continue;
+    runtime_.get_metrics().increment("client_lagging_servers_total");
+  }
 }
 
 void ClusterMonitor::observe_map_version(uint64_t version) {
@@ -183,12 +219,7 @@ Task<> ClusterMonitor::send_heartbeat() {
     const wire::HeartbeatResponse& heartbeat = response->message.heartbeat_response();
     suspected_servers_.clear();
     for (const uint32_t server : heartbeat.suspected_servers()) suspected_servers_.emplace(server);
-    const auto previous_groups = std::exchange(awaited_groups_, {});
-    for (const wire::HeartbeatResponse::SlowServer& plan : heartbeat.slow_server_plans()) {
-      awaited_groups_.emplace(plan.server(), plan.awaited_groups());
-      if (previous_groups.contains(ServerId(plan.server()))) continue;
-      runtime_.get_metrics().increment("client_lagging_servers_total");
-    }
+    adopt_skip_plan(heartbeat);
     observe_map_version(heartbeat.map_version());
   } else if (response.status().code() == ErrorCode::kTimeout && handlers_.on_unreachable) {
     handlers_.on_unreachable(response.status());

@@ -68,6 +68,7 @@ class ClusterMonitor {
   Task<Status> fetch_map(std::optional<Duration> unreachable_timeout);
   Task<> send_heartbeat();
   void schedule_heartbeat();
+  void adopt_skip_plan(const wire::HeartbeatResponse& heartbeat);
 
   Runtime& runtime_;
   const Settings& settings_;
@@ -83,6 +84,7 @@ class ClusterMonitor {
   std::set<ServerId> suspected_servers_;
   // By slow server; see wire::HeartbeatResponse::SlowServer.
   std::map<ServerId, google::protobuf::RepeatedField<uint32_t>> awaited_groups_;
+  std::map<ServerId, uint32_t> skip_orders_;  // Only from a leader of protocol version 8.
   // These two are for the next heartbeat.
   std::set<ServerId> silent_servers_;
   std::set<std::pair<ServerId, bool /*has_failed*/>> skipped_servers_;

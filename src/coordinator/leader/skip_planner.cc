@@ -264,10 +264,31 @@ void SkipPlanner::update_plan() {
         entry.add_awaited_groups(group.value);
       }
     }
-    if (entry.awaited_groups().empty()) plan_.add_slow_servers(id.value);
   }
   for (const ServerId id : slow_servers_) {
     servers_.at(id).skippable_groups = std::move(skippable_groups[id]);
+  }
+  if (!slow_servers_.empty()) add_skip_orders();
+}
+
+// Clients of protocol version 8 know only one order for all groups, which approximates the plan.
+void SkipPlanner::add_skip_orders() {
+  // Those clients use 0 for a stalled server.
+  enum SkipOrder : uint32_t { kAlwaysOmitted = 1, kLacksBatches, kPartlyAwaited };
+  std::map<ServerId, SkipOrder> orders;
+  for (const wire::HeartbeatResponse::SlowServer& entry : plan_.slow_server_plans()) {
+    const ServerId id(entry.server());
+    if (!servers_.at(id).skippable_groups.empty()) plan_.add_slow_servers(id.value);
+    orders.emplace(id, entry.awaited_groups().empty() ? kAlwaysOmitted : kPartlyAwaited);
+  }
+  for (const ServerId id : suspected_servers_) orders.emplace(id, kLacksBatches);
+  for (const auto& [id, server] : servers_) orders.emplace(id, kLacksBatches);
+  for (const auto& [id, order] : orders) {
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
+    plan_.add_skipped_servers(id.value);
+    plan_.add_skip_orders(order);
+#pragma GCC diagnostic pop
   }
 }
 

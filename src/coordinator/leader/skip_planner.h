@@ -69,6 +69,7 @@ class SkipPlanner {
   ServerId choose_omitted_member(GroupId group) const;
   bool has_needed_catch_up(ServerId server) const;
   void update_plan();
+  void add_skip_orders();
 
   const LeaderContext& context_;
   const SlowServerDetector& detector_;
