@@ -105,7 +105,7 @@ std::vector<Declaration> RankCatalog::list_declarations(RankWrites& writes) {
     if (entry.is_created) writes.add_creation(name, rank_.epoch->epoch);
     value.set_expects_object(!entry.is_required);
     value.set_is_creation(entry.is_created);
-    value.set_write_epoch(entry.object->write_epoch.value_or(rank_.epoch->epoch));
+    encode_write_epoch(entry.object->write_epoch.value_or(rank_.epoch->epoch), value);
     value.set_has_rotated_cells(entry.object->has_rotated_cells);
     *value.mutable_spec() = encode_object_spec(entry.object->array);
     if (entry.object->array == entry.base) value.clear_base();

@@ -157,7 +157,7 @@ Result<std::optional<ArraySpec>> decode_catalog_entry(std::string_view name,
                                                       EpochNumber* write_epoch) {
   wire::CatalogValue decoded;
   Result<std::optional<ArraySpec>> spec = decode_catalog_entry(name, value, decoded);
-  if (write_epoch != nullptr) *write_epoch = decoded.write_epoch();
+  if (write_epoch != nullptr) *write_epoch = decode_write_epoch(decoded);
   return spec;
 }
 

@@ -23,7 +23,7 @@ Result<ObjectState> decode_object_state(std::string_view name,
   return ObjectState{.exists = true,
                      .array = *std::move(spec),
                      .absent_at = decoded.absent_at(),
-                     .write_epoch = decoded.write_epoch(),
+                     .write_epoch = decode_write_epoch(decoded),
                      .has_rotated_cells = decoded.has_rotated_cells()};
 }
 

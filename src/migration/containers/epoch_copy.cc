@@ -157,7 +157,7 @@ class EpochCopier {
     *value.mutable_spec() = encode_object_spec(definition.array);
     value.set_replaces_any_base(true);
     value.set_is_creation(base == nullptr);
-    value.set_write_epoch(definition.write_epoch);
+    encode_write_epoch(definition.write_epoch, value);
     CO_RETURN_IF_ERROR(co_await add_record(group, RecordKind::kPut, kCatalogObject, name,
                                            value.SerializeAsString()));
     client::WritableObject object{

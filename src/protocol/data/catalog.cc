@@ -190,6 +190,17 @@ std::string describe_object_spec(const std::optional<ArraySpec>& array) {
   return text;
 }
 
+void encode_write_epoch(EpochNumber write_epoch, wire::CatalogValue& value) {
+  const auto signed_epoch = static_cast<int64_t>(write_epoch);
+  value.set_write_epoch(signed_epoch < 0 ? 0 : write_epoch);
+  value.set_source_write_epoch(std::min<int64_t>(signed_epoch, 0));
+}
+
+EpochNumber decode_write_epoch(const wire::CatalogValue& value) {
+  return value.source_write_epoch() < 0 ? static_cast<EpochNumber>(value.source_write_epoch())
+                                        : value.write_epoch();
+}
+
 EpochNumber decode_absent_epoch(std::string_view value) {
   wire::CatalogValue decoded;
   const bool is_valid = decoded.ParseFromArray(value.data(), static_cast<int>(value.size()));

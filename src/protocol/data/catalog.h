@@ -33,6 +33,10 @@ Result<std::optional<ArraySpec>> decode_object_spec(const wire::ObjectSpec& enco
 Status validate_array_spec(const ArraySpec& spec);
 std::string describe_object_spec(const std::optional<ArraySpec>& array);
 
+// The write epoch can be negative as int64_t; see Snapshot::get_write_epoch().
+void encode_write_epoch(EpochNumber write_epoch, wire::CatalogValue& value);
+EpochNumber decode_write_epoch(const wire::CatalogValue& value);
+
 // Returns the `absent_at` of an encoded CatalogValue, or 0 if that is malformed.
 EpochNumber decode_absent_epoch(std::string_view value);
 
