@@ -1,3 +1,7 @@
+#include <deque>
+
+#include "protocol/timeouts.h"
+#include "server/replication/transfer_requests.h"
 #include "server_fixture/server_fixture.h"
 #include "simulated_runtime/simulated_link.h"
 
@@ -99,6 +103,36 @@ TEST_F(PartStreamTest, TransferKeepsASmallShareOfASaturatedLink) {
   const double share = measure_link_share(32, [&] { return transfer_epoch(); });
   EXPECT_GT(share, 0.08);
   EXPECT_LT(share, 0.25);
+}
+
+// Such a target keeps three requests pending, and is_preparing_part does not extend their timeout.
+TEST_F(PartStreamTest, SaturatedSourceAnswersATargetOfProtocolVersion8WithinItsTimeout) {
+  write_missed_epoch(2'000'000);
+  for (uint32_t index = 0; index < 300; ++index) {
+    write_to_servers({0, 1}, make_put(1, fmt::format("extra-{}", index), value_));
+  }
+  ASSERT_TRUE(transfer_epoch());
+  coordinator.state.add_slow_servers(2);
+  publish_state();
+  TaskScope writers;
+  while (writers.get_task_count() < 256) writers.spawn(write_continuously());
+  simulation.run_for(1s);
+
+  const auto channel = connect_client(2);
+  wire::Message request;
+  request.mutable_open_transfer()->set_container(kContainer.value);
+  const Response opened = simulation.run_task(start_call(*channel, request));
+  const uint64_t transfer_id = opened->message.open_transfer_response().transfer_id();
+  std::deque<std::pair<Time, Completion<Response>>> calls;
+  for (uint64_t part_index = 0; part_index < 7; ++part_index) {
+    calls.emplace_back(get_node(2).get_time(),
+                       start_call(*channel, make_part_request(transfer_id, part_index)));
+    if (calls.size() < 3) continue;
+    ASSERT_TRUE(simulation.run_task(std::move(calls.front().second)).is_ok());
+    EXPECT_LT((get_node(2).get_time() - calls.front().first) / 1.0s,
+              Timeouts(settings).peer_call / 1.0s);
+    calls.pop_front();
+  }
 }
 
 TEST_F(PartStreamTest, RepairKeepsALargeShareOfASaturatedLink) {

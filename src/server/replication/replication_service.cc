@@ -219,7 +219,11 @@ Task<Result<Reply>> ReplicationService::serve_part(InboundConnection& connection
   const TrafficClass traffic_class = get_traffic_class(request);
   ++context_.link_wait_count;
   const absl::Cleanup end_wait = [this] { --context_.link_wait_count; };
-  co_await replies_.wait_for_background_share(traffic_class, byte_count);
+  // A target of protocol version 8 accepts no pieces, and ignores is_preparing_part. The waits of
+  // its pipelined requests would add up to its timeout.
+  if (request.accepts_pieces()) {
+    co_await replies_.wait_for_background_share(traffic_class, byte_count);
+  }
   co_await replies_.wait_for_link(connection, stream->replica.container, traffic_class, byte_count);
   if (!is_open() || stream->prepared_part) co_return reply;
   if (!reply.is_ok() || reply->message.read_transfer_response().is_last()) {
