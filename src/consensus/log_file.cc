@@ -39,10 +39,8 @@ Result<LoadedLog> decode_log(std::string_view file) {
   while (offset < file.size()) {
     const std::optional<DiskFrame> frame = decode_frame(file, offset);
     if (!frame) break;
-    if (frame->version != kLogVersion) {
-      return make_error(ErrorCode::kVersionMismatch, "{} has format version {}; expected {}",
-                        kFileName, frame->version, kLogVersion);
-    }
+    RETURN_IF_ERROR(check_frame_version(frame->version));
+    log.version = std::max(log.version, frame->version);
     if (!apply_record(frame->message, log.state)) break;
     offset += round_up(kDiskFrameHeaderBytes + frame->message.size(), kDiskBlockBytes);
   }
@@ -95,6 +93,13 @@ Task<Result<LoadedLog>> load_log(Disk& disk) {
   const Result<Buffer> contents = co_await disk.read_file(name, 0, *size);
   CO_RETURN_IF_ERROR(contents);
   co_return decode_log(contents->view());
+}
+
+LogFile::LogFile(Disk& disk, const LogOptions& options)
+    : disk_(disk), options_(options), version_(kLogVersion) {}
+
+bool LogFile::raise_version(uint32_t version) {
+  return std::exchange(version_, std::max(version_, version)) < version;
 }
 
 Task<Status> LogFile::write_record(wire::LogRecord record, BufferList snapshot_state) {
@@ -162,7 +167,7 @@ Task<Status> LogFile::replace_file(wire::LogRecord record, BufferList snapshot_s
   }
   padded_bytes_ = std::max(frame_size, round_up(spare_->nonzero_bytes, kDiskBlockBytes));
   CO_RETURN_IF_ERROR(co_await write_first_disk_frame(
-      disk_, kSpareFileName, kLogVersion, std::move(message), padded_bytes_,
+      disk_, kSpareFileName, version_, std::move(message), padded_bytes_,
       round_up(options_.max_message_bytes, kDiskBlockBytes)));
   CO_RETURN_IF_ERROR(co_await disk_.sync_file(kSpareFileName));
   spare_ = {std::max(spare_->allocated_bytes, padded_bytes_), frame_size};
@@ -200,7 +205,7 @@ Task<Status> LogFile::append_record(wire::LogRecord record) {
     write_end = std::min(write_end, current_->allocated_bytes / kDiskBlockBytes * kDiskBlockBytes);
   }
   const Buffer frame =
-      encode_disk_frame(kLogVersion, {}, record, end_offset_, write_end - end_offset_);
+      encode_disk_frame(version_, {}, record, end_offset_, write_end - end_offset_);
   current_->nonzero_bytes = frame_end;  // Also if the write fails in part.
   CO_RETURN_IF_ERROR(co_await disk_.write_file(kFileName, end_offset_, {frame}));
   CO_RETURN_IF_ERROR(co_await disk_.sync_file(kFileName));

@@ -13,6 +13,7 @@ struct LoadedLog {
   // acknowledged. Damage to the last frame looks like a torn write and is not reported, so a sole
   // voter's file ends with a frame that changes nothing.
   bool is_damaged = false;
+  uint32_t version = 0;  // The highest of the frames.
 };
 
 // Returns the longest valid prefix of the log file, or the initial state if there is no file.
@@ -25,8 +26,10 @@ Task<Result<LoadedLog>> load_log(Disk& disk);
 class LogFile {
  public:
   // `options` outlives the object, and may change.
-  LogFile(Disk& disk, const LogOptions& options) : disk_(disk), options_(options) {}
+  LogFile(Disk& disk, const LogOptions& options);
 
+  // Applies to later records. Returns false if the version is already that high.
+  bool raise_version(uint32_t version);
   // Makes `record` durable. One with a snapshot atomically replaces the file, and must come first.
   // `snapshot_state` is that snapshot's `state`, which is not copied as a whole.
   // One call at a time. After kNoSpace, the next record must have a snapshot.
@@ -58,6 +61,7 @@ class LogFile {
 
   Disk& disk_;
   const LogOptions& options_;
+  uint32_t version_;
   bool has_found_files_ = false;
   bool is_drive_full_ = false;        // The last allocation of the reserves failed.
   std::optional<FileSizes> current_;  // Empty if the file does not exist.

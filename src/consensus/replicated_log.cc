@@ -59,6 +59,7 @@ class RaftLog final : public ReplicatedLog {
         confirmation_(options.voter_count),
         restart_(options),
         is_intact_(!loaded.is_damaged && !is_empty()) {
+    file_.raise_version(loaded.version);
     start_recovery();
     schedule_tick(Duration::zero());
   }
@@ -99,6 +100,14 @@ class RaftLog final : public ReplicatedLog {
   }
 
   void request_snapshot() override { is_snapshot_requested_ = true; }
+
+  void raise_file_version(uint32_t cluster_version) override {
+    // A finalization is followed by a compaction and a new log by entries, but a received snapshot
+    // may remain the last record.
+    if (file_.raise_version(cluster_version) && applied_index_ == state_.snapshot.index()) {
+      request_record();
+    }
+  }
 
   bool has_applied_current_term() const override {
     const std::optional<EntryOrigin> origin = state_.find_origin(applied_index_);
@@ -574,6 +583,11 @@ class RaftLog final : public ReplicatedLog {
     const Time now = runtime_.get_time();
     if (!has_low_space() || now < next_allocation_time_) return;
     next_allocation_time_ = now + kSpaceCheckInterval;
+    request_record();
+  }
+
+  // Writes a record even if the state is unchanged.
+  void request_record() {
     unwritten_index_ = std::min(unwritten_index_, state_.get_last_index() + 1);
     start_writing();
   }

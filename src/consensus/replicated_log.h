@@ -72,6 +72,8 @@ class ReplicatedLog {
   virtual void receive_message(std::string_view message) = 0;
   // Makes a compaction due, so that a restart replays no command that has applied by now.
   virtual void request_snapshot() = 0;
+  // Excludes the releases below `cluster_version` from the log file; see protocol/disk_frame.h.
+  virtual void raise_file_version(uint32_t cluster_version) = 0;
 
   // Whether this voter has applied an entry of its current term.
   virtual bool has_applied_current_term() const = 0;

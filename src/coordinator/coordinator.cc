@@ -101,7 +101,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     } else if (message.has_replace_coordinators()) {
       connections_.send_response(requester, replace_coordinators(message.replace_coordinators()));
     } else if (message.has_install_log()) {
-      connections_.send_response(requester, install_log(message.install_log()));
+      connections_.send_response(requester,
+                                 install_log(requester.principal, message.install_log()));
     } else if (message.has_get_node_status()) {
       connections_.send_response(requester, describe_node());
     } else if (message.has_watch_leader()) {
@@ -123,8 +124,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     if (log_) log_->change_voter_count(coordinator_count_, /*is_change_fenced=*/has_roster);
   }
 
-  Reply install_log(const wire::InstallLogRequest& part) {
-    RETURN_IF_ERROR(installer_.add_part(part, *log_));
+  Reply install_log(const Principal& sender, const wire::InstallLogRequest& part) {
+    RETURN_IF_ERROR(installer_.add_part(part, sender.protocol_version, *log_));
     wire::Message reply;
     reply.mutable_empty();
     return reply;
@@ -270,7 +271,9 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     if (map.version() == 0 || get_cluster_version(map) == cluster_version_) return {};
     // The next release deletes the gates, so it cannot replay the entries before a finalization.
     if (std::exchange(cluster_version_, get_cluster_version(map)) != 0) log_->request_snapshot();
-    return check_cluster_version(cluster_version_);
+    RETURN_IF_ERROR(check_cluster_version(cluster_version_));
+    if (allows_protocol_9(map)) log_->raise_file_version(cluster_version_);
+    return {};
   }
 
   // After a failure the state lacks entries, and an empty snapshot is refused when it is loaded.

@@ -6,6 +6,8 @@
 #include "common/error.h"
 #include "common/hash.h"
 #include "common/hash_vector.h"
+#include "common/version.h"
+#include "protocol/cluster_version.h"
 
 namespace epochstore {
 namespace {
@@ -72,6 +74,11 @@ std::optional<DiskFrame> decode_disk_frame(std::string_view bytes, size_t prefix
   const std::string_view covered = bytes.substr(
       kChecksumBytes, kDiskFrameHeaderBytes - kChecksumBytes + prefix_size + message_size);
   return compute_hash64(covered, checksum_seed) == checksum ? std::optional(frame) : std::nullopt;
+}
+
+// A lower version may only be outdated.
+Status check_frame_version(uint32_t version) {
+  return version > get_formats().protocol_version ? check_cluster_version(version) : Status();
 }
 
 }  // namespace epochstore

@@ -10,7 +10,8 @@
 
 // A message on disk, as in the Raft log and the manifest:
 //   checksum of the rest (8 bytes), version (4), message size (4), prefix, message
-// The prefix has a fixed size in each kind of file.
+// The prefix has a fixed size in each kind of file. From cluster version 9 on, these two files have
+// the cluster version as their version, so that an older release stops before it writes anything.
 namespace epochstore {
 
 inline constexpr size_t kDiskFrameHeaderBytes = 16;
@@ -35,5 +36,8 @@ Task<Status> write_first_disk_frame(Disk& disk, std::string file_name, uint32_t 
 // Returns the frame at the start of `bytes`, or nothing if it is torn or damaged.
 std::optional<DiskFrame> decode_disk_frame(std::string_view bytes, size_t prefix_size,
                                            uint64_t checksum_seed);
+
+// Fails if a frame's `version` is a cluster version that only a later release supports.
+Status check_frame_version(uint32_t version);
 
 }  // namespace epochstore

@@ -4,7 +4,6 @@
 #include <optional>
 #include <set>
 
-#include "common/version.h"
 #include "protocol/cluster_version.h"
 #include "protocol/directive_pages.h"
 #include "protocol/problem.h"
@@ -45,11 +44,6 @@ class ServerCore {
         router_(context_, peers_, [this] { return get_node_status(); }) {}
 
   Status start_serving() {
-    // A lower recorded version may only be outdated.
-    if (const uint32_t version = context_.recorder.get_cluster_version();
-        version > get_formats().protocol_version) {
-      return check_cluster_version(version);
-    }
     RETURN_IF_ERROR(router_.start_listening(options_.listen_address));
     LeaderSession::Handlers handlers;
     handlers.on_directive = [this](const wire::Directive& directive) {

@@ -197,8 +197,11 @@ void StateRecorder::record_directive(const wire::Directive& directive) {
 
 Task<> StateRecorder::flush_new_groups() {
   const uint64_t assignment = last_assignment_;
-  if (assignment == flushed_assignment_) co_return;
-  if ((co_await store_.flush_metadata()).is_ok()) flushed_assignment_ = assignment;
+  const uint32_t cluster_version = get_cluster_version();
+  if (assignment == flushed_assignment_ && cluster_version == flushed_cluster_version_) co_return;
+  if (!(co_await store_.flush_metadata()).is_ok()) co_return;
+  flushed_assignment_ = assignment;
+  flushed_cluster_version_ = cluster_version;
 }
 
 std::map<GroupId, EpochNumber> StateRecorder::find_complete_epochs(ContainerId container) const {
@@ -252,6 +255,7 @@ void StateRecorder::record_map() {
   const wire::ClusterMap& map = cluster_.get_map();
   record_.set_map_version(map.version());
   record_.set_placement(map.placement());
+  if (allows_protocol_9(map)) store_.raise_manifest_version(map.cluster_version());
   record_.set_cluster_version(map.cluster_version());
   *record_.mutable_witnesses() = map.witnesses();
   *record_.mutable_added_layouts() = map.added_layouts();

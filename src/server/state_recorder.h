@@ -41,7 +41,8 @@ class StateRecorder {
   size_t drop_unconfirmed_replicas(const wire::Directive& directive);
   // Runs in the loop step that applied `directive`.
   void record_directive(const wire::Directive& directive);
-  // Precedes a seal report, so that a rebuild finds the members that have certified a commit. A
+  // Precedes a seal report, so that a rebuild finds the members that have certified a commit, and
+  // no older release starts on a committed segment of a new format, which it would take for torn. A
   // failure is ignored, since a full drive must still seal the epochs that free its space.
   Task<> flush_new_groups();
 
@@ -77,6 +78,7 @@ class StateRecorder {
   // The highest wire::Member::assignment of the record, and of its last flush.
   uint64_t last_assignment_ = 0;
   uint64_t flushed_assignment_ = 0;
+  uint32_t flushed_cluster_version_ = 0;
 };
 
 }  // namespace epochstore::server

@@ -292,6 +292,7 @@ class SegmentStore final : public Store {
   }
   const Metadata& get_metadata() const override { return table_.get_metadata(); }
   Task<Status> flush_metadata() override { return table_.persist_changes(); }
+  void raise_manifest_version(uint32_t version) override { table_.raise_manifest_version(version); }
   Task<Status> force_manifest_write() override { return table_.force_write(); }
 
   Task<Status> flush_all() override {

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import hashlib
 import json
 import os
 import signal
@@ -69,6 +70,10 @@ def sum_metric(name):
 
 def count_marks():
     return sum_metric("marks_total")
+
+
+def hash_files(directory):
+    return {path: hashlib.sha256(path.read_bytes()).digest() for path in directory.iterdir()}
 
 
 def list_agent_executables(config_path):
@@ -188,8 +193,10 @@ def test_finalization_needs_every_node_and_then_excludes_the_old_release(directo
 
     for role in ["server", "coordinator"]:
         stop_node(f"{role}-1")
+        hashes = hash_files(directory / f"data/{role}-1")
         output = run_command(EXECUTABLE, role, "--id", 1, should_succeed=False)
         assert "start this node with the newer release" in output
+        assert hash_files(directory / f"data/{role}-1") == hashes
         run_command(NEXT_EXECUTABLE, "cluster", "up")
     with container.acquire_snapshot() as snapshot:
         assert snapshot.attrs["title"] == "kept"
@@ -214,5 +221,7 @@ def test_rebuilt_log_stays_finalized(directory):
     for path in directory.glob("data/coordinator-*"):
         path.rename(directory / path.name)
     assert "has no log" in run_command(NEXT_EXECUTABLE, "cluster", "up", should_succeed=False)
+    output = run_command(EXECUTABLE, "cluster", "rebuild-log", should_succeed=False)
+    assert "of the cluster's release" in output
     run_command(NEXT_EXECUTABLE, "cluster", "rebuild-log")
     assert get_status()["versions"]["cluster_version"] == version

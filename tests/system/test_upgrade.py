@@ -15,6 +15,7 @@ from importlib.metadata import version
 import pytest
 from check_upgrade import check_filled_cluster, crash_during_start, read_expected
 from continued_cluster import COLLIDING_NAMES, FIRST_ARCHIVE, observe_cluster
+from coordinator_log import FRAME_HEADER
 from harness import EXECUTABLE, run_command, wait_until
 from test_released_formats import lock_archived_addresses, run_cluster
 from upgrade_model import (
@@ -124,6 +125,21 @@ def kill_upgrade(directory, name, epoch_count, delay_seconds):
             assert "verified" in process.stdout.readline()
         time.sleep(delay_seconds)
         process.kill()
+
+
+def test_finalization_raises_the_file_versions_that_release_0_9_checks(directory):
+    def read_versions(pattern):
+        paths = directory.glob(f"**/{pattern}")
+        return {FRAME_HEADER.unpack_from(path.read_bytes())[1] for path in paths}
+
+    with run_cluster(directory):
+        pass
+    assert (read_versions("MANIFEST-[01]"), read_versions("raft.log")) == ({7}, {1})
+    with run_cluster(directory):
+        run_cli(directory, "cluster", "finalize-upgrade")
+    with run_cluster(directory):  # A start rewrites the first frames.
+        pass
+    assert (read_versions("MANIFEST-[01]"), read_versions("raft.log")) == ({9}, {9})
 
 
 @pytest.mark.parametrize("is_finalized", [False, True])

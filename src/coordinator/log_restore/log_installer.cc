@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "common/hash.h"
 #include "coordinator/state/state_machine.h"
+#include "protocol/cluster_version.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -13,7 +14,8 @@ constexpr size_t kMaxSnapshotBytes = std::numeric_limits<int>::max();  // Of Pro
 
 }  // namespace
 
-Status LogInstaller::add_part(const wire::InstallLogRequest& part, consensus::ReplicatedLog& log) {
+Status LogInstaller::add_part(const wire::InstallLogRequest& part, uint32_t protocol_version,
+                              consensus::ReplicatedLog& log) {
   if (!log.is_empty()) return {ErrorCode::kConflict, "the coordinator already has a log"};
   if (part.offset() == 0) snapshot_.clear();
   if (part.offset() != snapshot_.size()) {
@@ -30,7 +32,16 @@ Status LogInstaller::add_part(const wire::InstallLogRequest& part, consensus::Re
   if (compute_hash64(snapshot) != part.checksum()) {
     return {ErrorCode::kCorruption, "the snapshot's parts do not match its checksum"};
   }
-  RETURN_IF_ERROR(StateMachine::restore_snapshot(snapshot));
+  const auto state = StateMachine::restore_snapshot(snapshot);
+  RETURN_IF_ERROR(state);
+  // The previous release ignores the newer fields of the servers' records.
+  if (const uint32_t cluster_version = get_cluster_version(state->get_membership().get_map());
+      protocol_version + 1 == cluster_version) {
+    return make_error(ErrorCode::kVersionMismatch,
+                      "the cluster uses protocol version {}, and this command has protocol version "
+                      "{}: run `cluster rebuild-log` of the cluster's release",
+                      cluster_version, protocol_version);
+  }
   return log.install_first_snapshot(part.log_index(), std::move(snapshot));
 }
 

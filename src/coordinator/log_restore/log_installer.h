@@ -10,7 +10,9 @@ namespace epochstore::coordinator {
 // Assembles the parts of a rebuilt snapshot, and starts an empty log with it.
 class LogInstaller {
  public:
-  Status add_part(const wire::InstallLogRequest& part, consensus::ReplicatedLog& log);
+  // `protocol_version` is that of the command which has rebuilt the snapshot.
+  Status add_part(const wire::InstallLogRequest& part, uint32_t protocol_version,
+                  consensus::ReplicatedLog& log);
 
  private:
   std::string snapshot_;

@@ -21,6 +21,9 @@ class MetadataStore {
   virtual const Metadata& get_metadata() const = 0;
   // Makes the metadata durable without that delay.
   virtual Task<Status> flush_metadata() = 0;
+  // Excludes the releases below `cluster_version` from the directory; see protocol/disk_frame.h. It
+  // becomes durable with the next manifest, which a store with replicas writes at once.
+  virtual void raise_manifest_version(uint32_t cluster_version) = 0;
   // Writes the manifest even if it is unchanged, which shows whether the drive accepts writes.
   virtual Task<Status> force_manifest_write() = 0;
 };

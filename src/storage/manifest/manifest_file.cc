@@ -39,10 +39,11 @@ uint64_t get_frame_checksum(std::string_view frame) {
   return ByteReader(frame).read_fixed<uint64_t>();
 }
 
-Buffer encode_frame(const disk::Manifest& message, uint64_t sequence, uint64_t checksum_seed) {
+Buffer encode_frame(const disk::Manifest& message, uint32_t version, uint64_t sequence,
+                    uint64_t checksum_seed) {
   std::array<char, kSequenceBytes> prefix{};
   write_fixed(prefix.data(), sequence);
-  return encode_disk_frame(kStorageVersion, {prefix.data(), prefix.size()}, message, checksum_seed,
+  return encode_disk_frame(version, {prefix.data(), prefix.size()}, message, checksum_seed,
                            get_frame_bytes(message.ByteSizeLong()));
 }
 
@@ -122,11 +123,17 @@ void report_damage(StoreContext& context, size_t file_index, std::string_view ca
 
 Status make_version_error(uint32_t version) {
   return make_error(ErrorCode::kVersionMismatch,
-                    "the data directory has storage format version {}; expected {} to {}", version,
-                    kMinStorageVersion, kStorageVersion);
+                    "the data directory has storage format version {}; expected at least {}",
+                    version, kMinStorageVersion);
 }
 
 }  // namespace
+
+ManifestFile::ManifestFile(StoreContext& context) : context_(context), version_(kStorageVersion) {}
+
+bool ManifestFile::raise_version(uint32_t version) {
+  return std::exchange(version_, std::max(version_, version)) < version;
+}
 
 // A process that crashed may have left writes and directory changes unsynced.
 Task<Status> ManifestFile::prepare_files(const std::vector<FileInfo>& files) {
@@ -184,9 +191,11 @@ Task<Result<disk::Manifest>> ManifestFile::load_manifest(const std::vector<FileI
     }
     report_damage(context_, index, "checksum mismatch");
   }
-  if (sequence_ != 0 && (newest.version < kMinStorageVersion || newest.version > kStorageVersion)) {
+  if (sequence_ != 0 && newest.version < kMinStorageVersion) {
     co_return make_version_error(newest.version);
   }
+  CO_RETURN_IF_ERROR(check_frame_version(newest.version));
+  raise_version(newest.version);
   disk::Manifest history;
   const Buffer messages = concatenate_buffers(newest.messages);  // Parses as their merge.
   if (!history.ParseFromArray(messages.data(), static_cast<int>(messages.size()))) {
@@ -299,7 +308,7 @@ Task<bool> ManifestFile::can_read_any_file(Disk& disk) {
 Task<Status> ManifestFile::write_frame(const disk::Manifest& message) {
   Log& log = logs_[next_file_index_];
   const std::string name = get_file_name(next_file_index_);
-  const Buffer frame = encode_frame(message, sequence_ + 1, log.last_checksum);
+  const Buffer frame = encode_frame(message, version_, sequence_ + 1, log.last_checksum);
   context_.written_bytes += static_cast<double>(frame.size());
   Status status = co_await context_.disk.write_file(name, log.end_offset, {frame});
   if (status.is_ok()) {

@@ -14,10 +14,13 @@ namespace epochstore::storage {
 // space on a full disk.
 class ManifestFile {
  public:
-  explicit ManifestFile(StoreContext& context) : context_(context) {}
+  explicit ManifestFile(StoreContext& context);
 
   // Returns a snapshot of the newest intact state, or an empty one.
   Task<Result<disk::Manifest>> load_manifest(const std::vector<FileInfo>& files);
+
+  // Applies to later updates. Returns false if the version is already that high.
+  bool raise_version(uint32_t version);
 
   // If false, the next update must be a snapshot.
   bool can_append_edit(const disk::Manifest& edit) const;
@@ -53,6 +56,7 @@ class ManifestFile {
   Task<Status> write_frame(const disk::Manifest& message);
 
   StoreContext& context_;
+  uint32_t version_;
   std::array<Log, 2> logs_{};
   size_t next_file_index_ = 0;  // If only one file is intact, the other one.
   uint64_t sequence_ = 0;

@@ -419,6 +419,13 @@ void ReplicaTable::start() {
   tasks_.spawn(run_persistence());
 }
 
+void ReplicaTable::raise_manifest_version(uint32_t version) {
+  // A store without replicas has nothing to protect before its next write.
+  if (!manifest_file_.raise_version(version) || replicas_.empty()) return;
+  is_dirty_ = true;
+  start_persisting();
+}
+
 void ReplicaTable::start_persisting() {
   if (!std::exchange(is_persisting_, true)) tasks_.spawn(run_persistence());
 }

@@ -81,6 +81,7 @@ class ReplicaTable {
 
   void set_metadata(const std::string& key, std::string value);
   const Metadata& get_metadata() const { return metadata_; }
+  void raise_manifest_version(uint32_t version);
 
   // Replaces the container's segments in all replicas by ones with the holes of these maps.
   void add_holes(ContainerId container, std::map<uint64_t /*segment_id*/, std::string> hole_maps);
