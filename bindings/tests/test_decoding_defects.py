@@ -306,6 +306,15 @@ def test_dataset_of_the_engine_can_be_written_again(container, dtype, attributes
     assert xarray.load_dataset(container).equals(expected)
 
 
+def test_markers_that_round_to_one_element_are_both_kept(container):
+    encoding = {"dtype": "f4", "_FillValue": np.float32(1e20), "missing_value": 1e20}
+    variable = xarray.Variable("x", np.float32([280, np.nan]), encoding=encoding)
+    write_dataset(container, xarray.Dataset({"tas": variable}))
+    assert {"_FillValue", "missing_value"} <= set(
+        container.acquire_snapshot().open_array("tas").attrs
+    )
+
+
 def test_categorical_variable_is_refused_by_name(container):
     means = xarray.Dataset({"sst": ("x", [1.0, 2.0])}, {"x": [1, 2]}).groupby_bins("x", 2).mean()
     with pytest.raises(InvalidArgumentError, match="'x_bins'"):

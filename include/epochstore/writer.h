@@ -22,8 +22,10 @@ class ArrayWriter {
  public:
   const ArraySpec& get_spec() const;
   // Whether get_spec() has defaults for the fields that require_array() omitted, because no server
-  // answered an aborted Checkpoint. Epoch::open_array() then waits for the stored ones.
+  // answered an aborted Checkpoint.
   bool is_spec_assumed() const;
+  // Replaces those defaults by the stored fields. It waits as Epoch::open_array() does.
+  Status fetch_spec();
   Status write(const Selection& selection, const MemoryView& source);
   // Resets the selected elements to the fill value.
   Status punch(const Selection& selection);

@@ -16,7 +16,9 @@ the coordinates of earlier datasets. It was patched three times, and each model 
 | a dense copy with a mask of the written elements | Each `resize` of a growing time axis would copy it. |
 | storing the digest of its coordinates with each array | C, Fortran and several ranks would not maintain it, and a digest cannot tell a reordering from new values. |
 
-**Cost.** Such an epoch copies up to 16 MiB of its dimension coordinates, and 16 MiB of its other arrays of up to two dimensions, and keeps them until its decision is seen.
-A write of 800 bytes took 9.8 µs of its thread instead of 8.5, and a `require_array` 21 µs instead of 15.
-Beyond the budget, a dataset that repeats the uncommitted coordinate is refused, unless an index of that dimension decides. The reads of stored coordinates moved from
-`write_dataset` to the commit. Epochs of several ranks, and the other languages, are unchanged.
+The first version refused every dataset that repeated an array beyond its budget, and kept large Dask coordinates lazy. A model tester [showed](../bugs/datasets/array-log-breaks-plain-use.md) that plain use meets both.
+A digest would slow every large write, so the log keeps a regular sample of up to 256 elements instead. It detects a reversal or a sort, but can miss an exchange of a few labels.
+
+**Cost.** Such an epoch copies up to 16 MiB of its dimension coordinates, and 16 MiB of its other arrays, and keeps them until its decision.
+A write of 800 bytes took 9.8 µs of its thread instead of 8.5, and a `require_array` 21 µs instead of 15. On a loaded machine, the tester measured 10 ms more per checkpoint of 16 MB, and up to three times as long for small writes.
+The reads of stored coordinates moved from `write_dataset` to the commit, which took 5 ms per coordinate. Epochs of several ranks, and the other languages, are unchanged.

@@ -51,6 +51,7 @@ class RankWriter {
 
   Task<Status> write(WritableObject& array, const Selection& selection, const MemoryView& source);
   Task<Status> punch(WritableObject& array, const Selection& selection);
+  Task<Status> fetch_spec(WritableObject& array);
   Task<Status> clear(WritableObject& array);
   Task<Status> resize(WritableObject& array, const Shape& shape);
 

@@ -192,12 +192,6 @@ Task<Result<RankWriter::Object>> RankWriter::open_array(std::string_view name) {
   Result<Object> object = entry ? entry->object : nullptr;
   if (!entry) object = co_await wait_for_stored_object(name);
   CO_RETURN_IF_ERROR(object);
-  if (*object && (*object)->is_spec_assumed) {
-    const Result<Object> stored = co_await wait_for_stored_object(name);
-    CO_RETURN_IF_ERROR(stored);
-    if (*stored) adopt_stored_options((*stored)->array, (*object)->array.value());
-    (*object)->is_spec_assumed = false;
-  }
   if (!*object) co_return make_missing_object_error(name, get_epoch());
   if (!(*object)->array) {
     co_return make_error(ErrorCode::kConflict, "object {} is a key-value object, not an array",
@@ -205,6 +199,16 @@ Task<Result<RankWriter::Object>> RankWriter::open_array(std::string_view name) {
   }
   catalog_.add_entry(*object);
   co_return object;
+}
+
+Task<Status> RankWriter::fetch_spec(WritableObject& array) {
+  if (!array.is_spec_assumed) co_return Status();
+  if (!is_writable()) co_return co_await get_closed_error();
+  const Result<Object> stored = co_await wait_for_stored_object(array.name);
+  CO_RETURN_IF_ERROR(stored);
+  if (*stored) adopt_stored_options((*stored)->array, array.array.value());
+  array.is_spec_assumed = false;
+  co_return Status();
 }
 
 Task<Result<std::vector<ObjectInfo>>> RankWriter::list_objects() {

@@ -197,6 +197,23 @@ def test_aborted_checkpoint_reports_no_guessed_spec(ocean):
         assert checkpointer.wait_for_checkpoint().is_aborted
 
 
+def test_array_with_an_assumed_spec_does_not_stop_the_model(ocean):
+    with ocean.open_epoch(ocean.get_next_epoch()) as epoch:
+        epoch.require_array("masked", 100, chunk_shape=(10,), fill_value=-999.0)
+    container = epochstore.connect(unreachable_timeout=3).open_container(ocean.name)
+    with container.start_checkpointer() as checkpointer:
+
+        def write_checkpoint():
+            with checkpointer.open_checkpoint() as epoch:
+                array = epoch.require_array("masked", 100, chunk_shape=(10,))
+                epoch.open_array("masked")[:] = 1
+            return array.chunk_shape, array.fill_value
+
+        with ThreadPoolExecutor(1) as executor, pause_nodes("server"):
+            assert executor.submit(write_checkpoint).result(60) == ((10,), None)
+        assert checkpointer.wait_for_checkpoint().is_aborted
+
+
 @pytest.mark.parametrize("has_outage", [False, True])
 @pytest.mark.parametrize("is_cached", [False, True])
 def test_consecutive_aborted_checkpoints_accept_the_stored_spec(ocean, is_cached, has_outage):

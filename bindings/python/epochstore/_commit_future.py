@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from . import _core
 from ._lifetime import abort_blocking_epochs, register_handle
-from .errors import InvalidArgumentError
+from .errors import EpochAbortedError, InvalidArgumentError
 
 
 class CommitResult(NamedTuple):
@@ -26,8 +26,15 @@ class CommitResult(NamedTuple):
 class CommitFuture(Future[CommitResult]):
     """The outcome counts as observed only once result() or exception() has delivered it."""
 
-    def __init__(self, handle: _core.CommitFuture, container_identity: str, epoch: int) -> None:
+    def __init__(
+        self,
+        handle: _core.CommitFuture,
+        container_identity: str,
+        epoch: int,
+        on_decision: Callable[[], None],
+    ) -> None:
         super().__init__()
+        self._on_decision: Callable[[], None] | None = on_decision
         self._handle = handle
         self._has_callbacks = False
         self._is_wrapper_finished = False
@@ -85,11 +92,16 @@ class CommitFuture(Future[CommitResult]):
             self._set_outcome()
 
     def _set_outcome(self) -> None:
+        on_decision, self._on_decision = self._on_decision, None
         try:
             result = self._handle.peek_result()
         except Exception as error:
+            if on_decision and isinstance(error, EpochAbortedError):
+                on_decision()
             self.set_exception(error)
         else:
+            if on_decision:
+                on_decision()
             self.set_result(CommitResult(result.epoch, result.min_copy_count))
 
 

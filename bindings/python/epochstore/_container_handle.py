@@ -21,6 +21,11 @@ class DatasetState:
         self.check_epoch: Callable[[Any], None] | None = None
         register_handle(self)
 
+    def drop_log(self, number: int, log: ArrayLog | None) -> None:
+        """Follows the decision on the epoch `number`."""
+        if self.array_logs.get(number) is log:
+            self.array_logs.pop(number, None)
+
     def _close_at_exit(self) -> None:
         pass
 

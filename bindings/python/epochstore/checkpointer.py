@@ -5,8 +5,9 @@ from contextlib import contextmanager
 from typing import NamedTuple, Self
 
 from . import _core
+from ._array_log import ArrayLog
 from ._container_handle import ContainerHandle
-from .errors import InvalidArgumentError
+from .errors import EpochAbortedError, InvalidArgumentError
 from .mpi import OwnedCommunicator
 from .reader import Snapshot
 from .writer import Epoch
@@ -61,6 +62,7 @@ class Checkpointer:
         self._container = container
         self._writer_count = writer_count
         self._ranks = ranks
+        self._last_log: tuple[int, ArrayLog | None] = 0, None  # With its checkpoint's number.
         self._handle: _core.Checkpointer | None = handle
 
     @contextmanager
@@ -77,22 +79,32 @@ class Checkpointer:
         Checkpoint.is_full. If the previous one aborted and wait_for_checkpoint() was not called,
         rank 0 prints the reason to standard error.
         """
-        return Checkpoint(
+        checkpoint = Checkpoint(
             self._container,
             *self._get_handle().open_checkpoint(bool(incremental)),
             self._writer_count,
         )
+        self._drop_last_log()
+        self._last_log = checkpoint.number, checkpoint._array_log
+        return checkpoint
 
     def wait_for_checkpoint(self) -> CheckpointOutcome:
         """Waits for the decision on the last checkpoint. An abort raises no error."""
-        return CheckpointOutcome(*self._get_handle().wait_for_checkpoint())
+        outcome = CheckpointOutcome(*self._get_handle().wait_for_checkpoint())
+        self._drop_last_log()
+        return outcome
 
     def finish_run(self) -> None:
         """Waits for the last checkpoint, and gives up the container.
 
         Raises EpochAbortedError if it aborted and wait_for_checkpoint() has not reported that.
         """
-        self._get_handle().finish_run()
+        try:
+            self._get_handle().finish_run()
+        except EpochAbortedError:
+            self._drop_last_log()
+            raise
+        self._drop_last_log()
 
     def close(self) -> None:
         """Gives up the container without waiting for the other ranks or the last checkpoint."""
@@ -108,6 +120,10 @@ class Checkpointer:
                 self.finish_run()
         finally:
             self.close()
+
+    def _drop_last_log(self) -> None:
+        self._container._dataset_state.drop_log(*self._last_log)
+        self._last_log = 0, None
 
     def _get_handle(self) -> _core.Checkpointer:
         if self._handle is None:

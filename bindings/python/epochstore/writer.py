@@ -42,6 +42,7 @@ if TYPE_CHECKING:
 
 
 _Result = TypeVar("_Result")
+_OPTIONAL_FIELDS = ("chunk_shape", "fill_value", "dimension_names", "compression")
 _FILE_MODES = ("copy", "shared", "move")  # In the order of epochstore::FileMode.
 
 
@@ -176,7 +177,7 @@ class ArrayWriter(ArrayDescription):
                 raise InvalidArgumentError(f"{self._subject} was resized during {operation}")
             return part
 
-        if self._log and self.name in self._log.copied_names:
+        if self._log and self.name in self._log.declared_names:
             parts = self._log.add_parts(self, parts)
         self._epoch._apply_updates(operation, update, map(check_shape, parts))
 
@@ -194,11 +195,15 @@ class _AssumedArrayWriter(ArrayWriter):
             delattr(self, field)
 
     def __getattr__(self, name: str) -> Any:
-        """Only reading an omitted field waits for the servers."""
+        """Only reading an omitted field waits for the servers. After the checkpoint it is None."""
         if name not in vars(self).get("_omitted_fields", ()):
             raise AttributeError(name)
-        setattr(self, name, getattr(self._epoch.open_array(self.name), name))
-        return getattr(self, name)
+        with self._epoch._lock:
+            if self._handle.is_spec_assumed():
+                if self._epoch._is_finished or self._epoch._is_aborted:
+                    return None
+                self._handle.fetch_spec()
+            return getattr(ArrayDescription(self.name, self._handle.get_spec()), name)
 
 
 def _broadcast_values(values: np.ndarray, shape: tuple[int, ...]) -> np.ndarray:
@@ -357,19 +362,18 @@ class Epoch:
             )
             if not handle.is_spec_assumed():
                 return ArrayWriter(self, name, handle)
-            fields = {
-                "chunk_shape": chunk_shape,
-                "fill_value": fill_value,
-                "dimension_names": dimension_names,
-                "compression": compression,
-            }
-            omitted_fields = [key for key, value in fields.items() if value is None]
+            values = chunk_shape, fill_value, dimension_names, compression
+            fields = zip(_OPTIONAL_FIELDS, values, strict=True)
+            omitted_fields = [field for field, value in fields if value is None]
             return _AssumedArrayWriter(self, name, handle, omitted_fields)
 
     def open_array(self, name: str) -> ArrayWriter:
         """Opens an existing array with its stored specification."""
         with self._lock:
-            return ArrayWriter(self, name, self._apply_update(self._handle.open_array, name))
+            handle = self._apply_update(self._handle.open_array, name)
+            if handle.is_spec_assumed():
+                return _AssumedArrayWriter(self, name, handle, _OPTIONAL_FIELDS)
+            return ArrayWriter(self, name, handle)
 
     def require_key_value(self, name: str) -> KeyValueWriter:
         with self._lock:
@@ -428,7 +432,8 @@ class Epoch:
     def commit_async(self) -> Future[CommitResult]:
         """Finishes this rank. The interpreter waits for the decision before it exits."""
         handle = self._finish_rank(self._handle.commit_async)
-        return CommitFuture(handle, self._container._identity, self.number)
+        drop_log = partial(self._container._dataset_state.drop_log, self.number, self._array_log)
+        return CommitFuture(handle, self._container._identity, self.number, drop_log)
 
     def abort(self, reason: str = "abort() was called") -> None:
         """Aborts the epoch for all ranks. Raises EpochClosedError if it has committed."""
@@ -455,6 +460,10 @@ class Epoch:
                 if not self._is_finished:
                     self._abort_quietly(f"commit() failed with {type(error).__name__}")
                 raise
+
+    def __del__(self) -> None:
+        if not getattr(self, "_is_finished", True):  # The native handle aborts the epoch.
+            self._drop_array_log()
 
     def __repr__(self) -> str:
         return f"<epochstore.Epoch {self.number}>"
@@ -496,9 +505,7 @@ class Epoch:
         self._array_log = logs[self.number] = ArrayLog()
 
     def _drop_array_log(self) -> None:
-        logs = self._container._dataset_state.array_logs
-        if logs.get(self.number) is self._array_log:
-            logs.pop(self.number, None)
+        self._container._dataset_state.drop_log(self.number, self._array_log)
 
     def _check_datasets(self) -> None:
         if check_epoch := self._container._dataset_state.check_epoch:

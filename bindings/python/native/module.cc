@@ -161,6 +161,8 @@ void bind_writers(nb::module_& module) {
              call_with_selection(index,
                                  [&](const Selection& selection) { return self.punch(selection); });
            })
+      .def("fetch_spec",
+           [](ArrayWriter& self) { call_blocking([&] { return self.fetch_spec(); }); })
       .def("clear", [](ArrayWriter& self) { call_blocking([&] { return self.clear(); }); })
       .def("resize", [](ArrayWriter& self, const Shape& shape) {
         call_blocking([&] { return self.resize(shape); });

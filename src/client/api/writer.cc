@@ -64,6 +64,10 @@ const ArraySpec& ArrayWriter::get_spec() const { return state_->object->array.va
 
 bool ArrayWriter::is_spec_assumed() const { return state_->object->is_spec_assumed; }
 
+Status ArrayWriter::fetch_spec() {
+  return state_->run(state_->get_rank().fetch_spec(*state_->object));
+}
+
 Status ArrayWriter::write(const Selection& selection, const MemoryView& source) {
   return state_->run(state_->get_rank().write(*state_->object, selection, source));
 }

@@ -12,14 +12,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from .._array import ArrayDescription
-from .._array_log import (
-    MAX_COPIED_BYTES,
-    ArrayLog,
-    ArrayState,
-    Change,
-    is_dimension_coordinate,
-    make_filled_state,
-)
+from .._array_log import MAX_COPIED_BYTES, ArrayLog, Change, is_dimension_coordinate
+from .._array_state import ArrayState, make_filled_state, select_sample
 from .._dimensions import check_dimension_lengths
 from ..errors import InvalidArgumentError
 from ..reader import ArrayReader
@@ -56,7 +50,7 @@ def read_dataset_labels(epoch: Epoch, schema: Schema) -> DatasetLabels | None:
     for name, dimensions in label_dimensions.items():
         variable = schema.variables[name]
         ordered, data = _list_ordered_dimensions(schema, label_dimensions, name), variable.data
-        # The source of a Dask array may be closed before the commit compares it.
+        # The source of a Dask array may be closed before the commit, so nothing stays lazy.
         if (
             not hasattr(data, "dask")
             or data.nbytes <= MAX_COPIED_BYTES
@@ -65,7 +59,14 @@ def read_dataset_labels(epoch: Epoch, schema: Schema) -> DatasetLabels | None:
             data = np.array(data[tuple(slice(0, length) for length in data.shape)])
             data.flags.writeable = False
             data = _share_previous_copy(log, name, data)
-        state = ArrayState(variable.dimensions, variable.attributes, data)
+            state = ArrayState(variable.dimensions, variable.attributes, data)
+        else:
+            needs_sample = ordered or not _list_indexed_dimensions(label_dimensions).issuperset(
+                dimensions
+            )
+            sample = np.array(data[select_sample(data.shape)]) if needs_sample else None
+            data = np.broadcast_to(np.zeros((), data.dtype), data.shape)
+            state = ArrayState(variable.dimensions, variable.attributes, data, False, sample)
         coordinates[name] = _Coordinate(state, dimensions, ordered)
     all_dimensions = {name for item in schema.variables.values() for name in item.dimensions}
     return DatasetLabels(all_dimensions, coordinates)
@@ -75,8 +76,8 @@ def _share_previous_copy(log: ArrayLog, name: str, data: np.ndarray) -> np.ndarr
     """The datasets of an epoch usually repeat their coordinates."""
     for dataset in reversed(log.datasets):
         if name in dataset.coordinates:
-            previous = dataset.coordinates[name].state.encoded
-            if isinstance(previous, np.ndarray) and previous.dtype == data.dtype:
+            state = dataset.coordinates[name].state
+            if state.has_values and (previous := state.encoded).dtype == data.dtype:
                 is_equal = np.array_equal(previous, data, equal_nan=data.dtype.kind == "f")
                 return previous if is_equal else data
     return data
@@ -93,6 +94,10 @@ def _find_coordinates(schema: Schema) -> dict[str, tuple[str, ...]]:
         or variable.layout.get("is_global_coordinate")
         or is_dimension_coordinate(name, _get_label_dimensions(variable))
     }
+
+
+def _list_indexed_dimensions(coordinates: dict[str, tuple[str, ...]]) -> set[str]:
+    return {item[0] for key, item in coordinates.items() if is_dimension_coordinate(key, item)}
 
 
 def _list_references(attributes: Mapping[str, Any]) -> list[str]:
@@ -120,7 +125,7 @@ def _find_replaced_coordinates(
     groups: dict[tuple[str, ...], list[str]] = {}
     for array in other_arrays:
         groups.setdefault(array.dimension_names, []).append(array.name)
-    indexed = {item[0] for key, item in coordinates.items() if is_dimension_coordinate(key, item)}
+    indexed = _list_indexed_dimensions(coordinates)
     result = {}
     for stored in arrays:
         if stored.name not in schema.variables or stored.name in coordinates:
@@ -147,9 +152,7 @@ def _list_ordered_dimensions(
     label_names = {name}
     if not is_dimension_coordinate(name, coordinates[name]):
         label_names = set(coordinates)
-        dimensions -= {
-            item[0] for key, item in coordinates.items() if is_dimension_coordinate(key, item)
-        }
+        dimensions -= _list_indexed_dimensions(coordinates)
     return dimensions & {
         dimension
         for key, variable in schema.variables.items()
@@ -270,7 +273,7 @@ def _apply_changes(
 
 
 def _freeze(state: ArrayState | None) -> ArrayState | None:
-    if state and isinstance(state.encoded, np.ndarray):
+    if state:
         state.encoded.flags.writeable = False
     return state
 
@@ -296,7 +299,7 @@ def _check_labels(
         if reordered is None:
             raise InvalidArgumentError(
                 f"the coordinate {name!r} of a dataset in epoch {number} cannot be compared with "
-                f"the uncommitted one of variable {arrays[0].name!r}, which is too large to keep; "
+                f"the uncommitted one of variable {arrays[0].name!r}, whose values are unknown; "
                 "commit that first, or drop the coordinate from the dataset"
             )
         relabelled = _select_arrays(arrays, reordered & current.ordered_dimensions)

@@ -1,16 +1,18 @@
 """Compares two versions of a coordinate variable."""
 
 import contextlib
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from .._array_log import ArrayState
+from .._array_state import ArrayState
 from .time_decoding import decode_like_engine, unify_date_types
 
 # Far less than the offset of a staggered grid, which has other labels.
 _MAX_ERROR_PER_SPACING = 0.05
+_DECODING_ERRORS = (ArithmeticError, LookupError, TypeError, ValueError)
 
 
 def has_characters(data: Any) -> bool:
@@ -30,10 +32,32 @@ def list_reordered_dimensions(
         axes = [first.dimensions.index(item) for item in dimensions]
     if tuple(first.encoded.shape[axis] for axis in axes) != shape:
         return set()
-    if not first.has_values:
-        return None
+    if not (first.has_values and second.has_values):
+        return set() if _are_samples_equal(name, first, second) else None
     encoded = _join_characters(first, ndim).transpose(axes), _join_characters(second, len(shape))
     return {dimensions[axis] for axis in _list_reordered_axes(name, first, second, encoded)}
+
+
+def _are_samples_equal(name: str, first: ArrayState, second: ArrayState) -> bool:
+    samples = first.get_sample(), second.get_sample()
+    if samples[0] is None or samples[1] is None or first.dimensions != second.dimensions:
+        return False
+    with contextlib.suppress(*_DECODING_ERRORS):
+        labels = _decode_labels(name, first, second, (samples[0], samples[1]))
+        if labels[0].dtype.kind == labels[1].dtype.kind == "f":
+            dtype = min(labels[0].dtype, labels[1].dtype, key=lambda item: item.itemsize)
+            return _are_close(labels[0].astype(dtype), labels[1].astype(dtype), 0)
+        return _are_close(labels[0], labels[1], 0)
+    return _are_close(samples[0], samples[1], 0)
+
+
+def _decode_labels(
+    name: str, first: ArrayState, second: ArrayState, encoded: tuple[NDArray[Any], NDArray[Any]]
+) -> Sequence[NDArray[Any]]:
+    return unify_date_types(
+        decode_like_engine(name, dict(first.attributes), encoded[0].ravel()),
+        decode_like_engine(name, dict(second.attributes), encoded[1].ravel()),
+    )
 
 
 def _join_characters(state: ArrayState, ndim: int) -> NDArray[Any]:
@@ -48,11 +72,8 @@ def _list_reordered_axes(
 ) -> list[int]:
     """Equal labels can be stored as different numbers, such as times since another date."""
     # Labels that cannot be decoded or compared are still found if their encoding is unchanged.
-    with contextlib.suppress(ArithmeticError, LookupError, TypeError, ValueError):
-        labels = unify_date_types(
-            decode_like_engine(name, dict(first.attributes), encoded[0].ravel()),
-            decode_like_engine(name, dict(second.attributes), encoded[1].ravel()),
-        )
+    with contextlib.suppress(*_DECODING_ERRORS):
+        labels = _decode_labels(name, first, second, encoded)
         if _are_close(labels[0], labels[1], 0):
             return []
         shape = encoded[0].shape

@@ -117,8 +117,8 @@ def _declare_variables(
             if array.name in labels.coordinates:
                 log.set_state(array.name, labels.coordinates[array.name].state)
                 array._log = None  # The state already has the values.
-            elif hasattr(schema.variables[array.name].data, "dask"):
-                log.forget_values(array.name)  # Other processes may write them.
+            elif epoch._writer_count > 1 and hasattr(schema.variables[array.name].data, "dask"):
+                log.forget_values(array.name)  # The other ranks write them.
     return arrays
 
 

@@ -258,7 +258,12 @@ def _simplify_decoded_encoding(variable: xarray.Variable) -> xarray.Variable:
         return _remove_value_encoding(variable)
     keys = [key for key in MISSING_VALUE_ATTRIBUTES if encoding.get(key) is not None]
     markers = [marker for key in keys for marker in np.ravel(encoding[key])]
-    if np.unique(markers).size <= 1:
+    if len(markers) <= 1:
+        return variable
+    dtype = np.dtype(encoding.get("dtype", variable.dtype))
+    with np.errstate(over="ignore"):
+        distinct_count = np.unique(np.array(markers, dtype if dtype.kind == "f" else None)).size
+    if distinct_count <= 1:
         return variable
     # A decoded value does not tell which of the markers it had.
     result = variable.copy(deep=False)
