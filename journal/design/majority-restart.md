@@ -30,7 +30,7 @@ The comparison with the servers' revisions before the election also serves avail
 
 ## Aborts
 
-At first an abort waited for no witness, so the restart aborted all undecided epochs; [that has changed](results-without-witnesses.md). But B may hold an earlier leader's uncommitted proposal to commit an epoch that C has aborted.
+At first an abort [waited for no witness](results-without-witnesses.md), so the restart aborts all undecided epochs. But B may hold an earlier leader's uncommitted proposal to commit an epoch that C has aborted.
 
 | Option | Verdict |
 |---|---|
@@ -50,5 +50,5 @@ at the approval's replay of the log. The step that aborted the 200 epochs took 7
 
 ## Limits
 
-- A restart aborts an epoch that [a rank has yet to join](results-without-witnesses.md#open-epochs).
+- A restart [aborts a running checkpoint](../bugs/log-recovery/majority-restart-aborts-checkpoint.md), also if only one coordinator restarted.
 - Until it reaches a leader and [rejoins](rejoin-after-lost-revisions.md), a server with a lost revision still answers reads, but [only of published commits](../bugs/log-recovery/cut-off-server-serves-lost-commit.md).

@@ -1,7 +1,7 @@
 # Confirming a result without the witnesses
 
 **Problem.** Aborts, deletions, changes of servers and pins must work while the servers are down, so they succeeded on a bare majority of the coordinators. A
-[majority restart](majority-restart.md) with an old disk can lose such an entry. Each kind had its own repair or its own exception in the guarantees, and the restart aborted all open epochs.
+[majority restart](majority-restart.md) with an old disk can lose such an entry. Each kind had its own repair or its own exception in the guarantees.
 
 **Decision.** A result needs a record quorum, or so many coordinators that every majority has two of them: 3 of 3, 4 of 5, or 5 of 7. One of those two has an intact disk, and the restart takes the
 best log. The leader already knows each follower's stored index, so the rule needs no message and no format. `spec/majority_restart.pml` finds a revived epoch without it.
@@ -26,10 +26,11 @@ No rule is free. After a power cut, two intact coordinators have the same state 
 
 ## Open epochs
 
-No reported abort can be lost, so the restart may keep an open epoch. A lost finish ends in the usual timeout, and the digests find batches that a server discarded after a lost abort.
+No reported abort can be lost, so the restart seemed free to keep an open epoch. It is not: it can lose a join. A second process could then hold the rank, and commit. The first identifies its epoch
+by number and opening time, so it would report that commit as its own.
 
-A lost join is different. A second process could take the rank, and commit. The first identifies its epoch by number and opening time, so it would report that commit as its own. The restart cannot tell a lost
-join from a late one, and so aborts each epoch that lacks a rank. Keeping those needs the rank's session in every query of an outcome, which clients of 0.9.0 do not send.
+**Wrong guess:** an epoch that all ranks have joined has lost no join. That was built, and passed its tests and 600 seeds. The restart also revives uncommitted entries, which
+[lost a confirmed write](../bugs/log-recovery/revived-join-confirms-missing-write.md). It aborts all open epochs again.
 
 ## Pins and removals
 

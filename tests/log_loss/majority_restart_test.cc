@@ -10,8 +10,8 @@ namespace {
 using testing::HasSubstr;
 using testing::StartsWith;
 
-TEST_F(MajorityRestartTest, ResumesWithoutARackAndAbortsAPartlyJoinedEpoch) {
-  ASSERT_TRUE(call_leader(coordinator::make_join(2, /*rank=*/0, /*writer_count=*/2)).is_ok());
+TEST_F(MajorityRestartTest, ResumesWithoutARackAndAbortsTheUndecidedEpoch) {
+  ASSERT_TRUE(call_leader(coordinator::make_join(2)).is_ok());
   stop_coordinators();
   stop_servers();
   for (const uint32_t rack : {0, 1, 2}) set_rack_running(rack, true);

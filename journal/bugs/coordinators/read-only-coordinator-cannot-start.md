@@ -10,7 +10,7 @@ Status: open
 | Role | Verdict, on paper |
 |---|---|
 | vote, or acknowledge entries | Both are promises about its disk. |
-| answer the probes of a recovery | An answer promises to refuse earlier terms and replaced hosts, also after its next start. Without it, the other two resume by a majority restart, which now [keeps a running checkpoint](../log-recovery/majority-restart-aborts-checkpoint.md). |
+| answer the probes of a recovery | An answer promises to refuse earlier terms and replaced hosts, also after its next start. Without it, the other two resume by a majority restart. |
 | wait, as on a full drive | It would only report the error that it now logs at its exit. The service unit already restarts it until the disk is writable. |
 
 - **Test:** `MajorityRestartTest.KnownIssueCoordinatorStartsOnAReadOnlyDisk`.

@@ -6,4 +6,5 @@ Status: fixed
 - **Symptom:** `container delete` succeeded while a coordinator and most witnesses were down. After a majority restart with an old disk, the container existed again, without its data.
 - **Cause:** a deletion succeeded without a record quorum, however few coordinators had it.
 - **Fix:** it [succeeds only if no restart can lose it](../../design/results-without-witnesses.md). It still frees the space at once, so a deletion that has timed out must be repeated.
-- **Test:** `UnrecordedResultTest`.
+- **Second fix:** another model tester found that this repetition answered "does not exist", since it first looks up the name. That answer now waits too. A listing shows the unconfirmed state.
+- **Tests:** `UnrecordedResultTest`, and `MajorityRestartTest.LookupRevealsNoDeletionThatARestartCanLose`.

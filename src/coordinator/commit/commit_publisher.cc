@@ -114,8 +114,11 @@ Reply CommitPublisher::hide_unpublished_commits(uint64_t container, Reply reply)
 
 void CommitPublisher::send_responses(uint64_t container, std::vector<Requester> requesters,
                                      Reply reply, Fallback fallback) {
-  if (const Container* state = find_or_null(context_.state.get_containers(), container);
-      state && reveals_abort(reply)) {
+  const Container* state = find_or_null(context_.state.get_containers(), container);
+  // The revision on which `reply` relies.
+  uint64_t revision =
+      !state && reply.status().code() == ErrorCode::kNotFound ? deletion_revision_ : 0;
+  if (state && reveals_abort(reply)) {
     const auto make_callback = [&] {
       return [=, this](const Status& status) {
         send_responses(container, requesters, status.is_ok() ? reply : Reply(status), fallback);
@@ -127,14 +130,14 @@ void CommitPublisher::send_responses(uint64_t container, std::vector<Requester> 
     if (!has_recorded_lost_epochs_ && reveals_lost_epoch(*state, reply)) {
       return record_lost_epochs(container, make_callback());
     }
-    if (abort_revision_ > witnesses_.get_recorded_revision() &&
-        !reveals_only_closed_aborts(*state, reply)) {
-      return witnesses_.wait_for_record(
-          WitnessTracker::Fallback::kRecoveryQuorum, [=, this](const Status& status) {
-            send_after_publication(container, requesters, status.is_ok() ? reply : Reply(status),
-                                   fallback);
-          });
-    }
+    if (!reveals_only_closed_aborts(*state, reply)) revision = abort_revision_;
+  }
+  if (revision > witnesses_.get_recorded_revision()) {
+    return witnesses_.wait_for_record(
+        WitnessTracker::Fallback::kRecoveryQuorum, [=, this](const Status& status) {
+          send_after_publication(container, requesters, status.is_ok() ? reply : Reply(status),
+                                 fallback);
+        });
   }
   send_after_publication(container, std::move(requesters), std::move(reply), fallback);
 }
@@ -242,6 +245,7 @@ void CommitPublisher::handle_changes(const Changes& changes) {
     if (const Container* container = find_or_null(context_.state.get_containers(), id)) {
       request_record(*container);
     } else {
+      deletion_revision_ = context_.state.get_revision().number();
       release_responses(id, kMaxEpoch);
       proposed_epochs_.erase(id);
       overdue_epochs_.erase(id);

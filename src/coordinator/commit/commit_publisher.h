@@ -16,7 +16,8 @@ namespace epochstore::coordinator {
 // responses that would reveal it earlier. A log that is rebuilt or restored then has every commit
 // that a client knows of, and any leader may answer as of the last logged publication.
 // A contested abort (see stored::Container), or that of an epoch that the log has lost, also waits
-// for a record quorum. Any other abort waits until no majority restart can lose it.
+// for a record quorum. Any other abort, and the absence of a container, wait until no majority
+// restart can undo them.
 class CommitPublisher {
  public:
   // What a client gets if a publication takes longer than suspect_timeout.
@@ -54,7 +55,7 @@ class CommitPublisher {
     std::shared_ptr<PendingResponse> pending;
   };
 
-  // Continues send_responses() once the aborts that `reply` reveals are confirmed.
+  // Continues send_responses() once the aborts or the deletion that `reply` reveals are confirmed.
   void send_after_publication(uint64_t container, std::vector<Requester> requesters, Reply reply,
                               Fallback fallback);
   std::vector<const Container*> list_awaited_containers(uint64_t container,
@@ -71,8 +72,9 @@ class CommitPublisher {
   const CatalogMonitor& catalogs_;
   const LogContinuity& continuity_;
   bool has_recorded_lost_epochs_ = false;
-  // No abort has a later revision.
+  // No abort, and no deletion of a container, has a later revision.
   uint64_t abort_revision_ = context_.state.get_revision().number();
+  uint64_t deletion_revision_ = abort_revision_;
   // The rest is by container.
   std::map<uint64_t, std::deque<HeldResponse>> held_responses_;  // None is empty.
   // Of those with an unpublished commit: the last epoch whose publication this leader proposed.

@@ -54,7 +54,9 @@ class Container {
   Result<wire::EpochInfo> abort_epoch(const wire::AbortEpochRequest& request,
                                       ApplyContext& context);
   Status abort_epoch(const stored::AbortEpoch& command, ApplyContext& context);
-  void abort_restarted_epochs(ApplyContext& context) { epochs_.abort_restarted_epochs(context); }
+  void abort_open_epochs(std::string_view reason, ApplyContext& context) {
+    epochs_.abort_open_epochs(reason, context);
+  }
   void skip_epoch_numbers(uint64_t count) {
     if (info_.next_epoch() >= kMaxEpoch - count) return;
     info_.set_next_epoch(epochs_.find_next_epoch(info_.next_epoch() + count - 1, info_));

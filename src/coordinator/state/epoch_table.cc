@@ -1,7 +1,6 @@
 #include "coordinator/state/epoch_table.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "common/error.h"
@@ -152,16 +151,12 @@ Status EpochTable::abort_for_dependency(EpochNumber epoch, EpochNumber dependenc
   return make_aborted_error(epoch);
 }
 
-// If a lost entry had a rank's join, another process could take that rank, and both would report
-// the commit. Before protocol version 9, a lost entry can also have an abort that was reported.
-void EpochTable::abort_restarted_epochs(ApplyContext& context) {
-  std::vector<wire::EpochInfo> infos;
-  for (const auto& [number, epoch] : open_epochs_ | std::views::reverse) {
-    if (context.allows_protocol_9() && epoch.has_all_ranks()) continue;
-    infos.push_back(epoch.describe_epoch());
-    infos.back().set_detail("a bare majority of the coordinators restarted");
+void EpochTable::abort_open_epochs(std::string_view reason, ApplyContext& context) {
+  while (!open_epochs_.empty()) {
+    wire::EpochInfo info = open_epochs_.rbegin()->second.describe_epoch();
+    info.set_detail(std::string(reason));
+    close_epoch(std::move(info), wire::EpochInfo::ABORTED, context);
   }
-  for (wire::EpochInfo& info : infos) abort_with_dependents(std::move(info), context);
 }
 
 void EpochTable::abort_with_dependents(wire::EpochInfo info, ApplyContext& context) {

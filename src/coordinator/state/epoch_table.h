@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "common/lookup.h"
@@ -36,8 +37,7 @@ class EpochTable {
   Status abort_for_dependency(EpochNumber epoch, EpochNumber dependency, ApplyContext& context);
   // Aborts the epoch of `info`, whose detail and ranks give the cause, and its dependents.
   void abort_with_dependents(wire::EpochInfo info, ApplyContext& context);
-  // Aborts the open epochs that cannot continue after a majority restart.
-  void abort_restarted_epochs(ApplyContext& context);
+  void abort_open_epochs(std::string_view reason, ApplyContext& context);
   // Records the decision of one epoch, and leaves its dependents open.
   void close_epoch(wire::EpochInfo info, wire::EpochInfo::State state, ApplyContext& context);
   // The witnesses hold the log's revisions up to `revision`.

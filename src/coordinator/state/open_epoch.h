@@ -61,7 +61,6 @@ class OpenEpoch {
   void list_blamed_ranks(const stored::AbortEpoch& abort, wire::EpochInfo& info) const;
 
   bool has_joined(uint32_t rank) const { return ranks_.contains(rank); }
-  bool has_all_ranks() const { return ranks_.size() == writer_count_; }
   bool is_obsolete() const { return is_obsolete_; }  // See stored::OpenEpoch.
   bool is_sealed() const { return finished_count_ == writer_count_; }
   bool is_finished(uint32_t rank) const;

@@ -220,7 +220,10 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
       return {};
     case stored::Command::kConfirmRestart:
       if (!lineage_.confirm_restart(command.confirm_restart())) return {};
-      for (auto& [id, container] : containers_) container.abort_restarted_epochs(context);
+      // A lost entry may have given a rank to another process, which would report the commit too.
+      for (auto& [id, container] : containers_) {
+        container.abort_open_epochs("a bare majority of the coordinators restarted", context);
+      }
       return {};
     case stored::Command::kRecordRoster:
       // A rebuild needs this revision as little as that of a pin.
