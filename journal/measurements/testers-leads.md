@@ -68,7 +68,7 @@ Nine model testers ran: three on 0.9.0, and six on the fixes. Their finds have b
 
 | Area | Lead |
 |---|---|
-| recovery | A second `rebuild-log` may drop an operator's snapshot whose name starts with `recovered-`, since `is_chosen_epoch` tests the prefix. |
+| recovery | A second `rebuild-log` dropped an operator's snapshot whose name started with `recovered-`; [fixed](../bugs/log-recovery/rebuild-drops-snapshot-by-prefix.md). |
 | | The `loss accept` of 0.9.0 raises no count, so a returning disk still undoes it. Its `coordinator replace` lacks the guard for a lost majority. |
 | | One accepted loss keeps a rebuild's totals from adding up, so groups that only lagged need an acceptance too. |
 | | An interrupted `loss accept` cannot resume the marking of coded members, and an unreachable member counts as marked. |
@@ -116,10 +116,10 @@ and coded runs that began with a drain, a removal, a hung disk or a killed serve
 
 | Area | Lead |
 |---|---|
-| majority restart | With an old disk, it can lose a `node add` that had succeeded, and bring a deleted container back without its data. A lost publication may free an epoch that the restart then holds. |
+| majority restart | With an old disk, it lost a `node add` or a deletion that had succeeded; [fixed](../bugs/log-recovery/confirmed-deletion-is-undone.md). A lost publication can free an epoch that the restart then holds; [open](../bugs/log-recovery/restart-holds-freed-epoch.md). |
 | slow nodes | With one hung disk, each commit takes 5 to 9 s until the disk counts as failed. A server with 250 ms of delay gets `server_too_slow`, and commits of 1 MB take 10 s. |
 | | A commit of 1 MB takes 15 to 28 round trips. |
-| `loss accept` | Beside frequent commits it can fail with `snapshot_released`, and sometimes with "the loss differs". A repetition succeeded each time. It exits with 0 although three full members leave the group unable to commit. |
+| `loss accept` | Beside frequent commits it failed with `snapshot_released`; [fixed](../bugs/losses/released-epoch-fails-acceptance.md). "The loss differs" did not repeat. It exits with 0 although three full members leave the group unable to commit. |
 | alerts | In Prometheus 2.42, eleven alerts fired when due, and none during routine work. Two flaws [are fixed](../bugs/operations/down-server-hides-coordinator-alert.md). |
 | queued reads | Another thread's run can fill a destination directly after `queue_read`, so a program that initializes it afterwards overwrites the result. That is [a limit](../design/queued-reads.md#limits). |
 | files | `restore_files` leaves the owner's bits on a directory, so 0555 becomes 0755. Its processes do not know which of them is the last. |
@@ -131,7 +131,7 @@ Four more model testers attacked the fixes that followed. These leads have no te
 |---|---|
 | coded reads | Small reads ignored a timeout of 4 s. |
 | rebuilds | With a server at a quarter of its speed, rebuilds had not finished after 75 s. |
-| majority restart | The refusal of 270d2bbf names running coordinators as absent. |
+| majority restart | The refusal of 270d2bbf named running coordinators as absent; [fixed](../bugs/pins/refusal-names-running-coordinators.md). |
 
 ### Tests that became weaker
 
