@@ -115,6 +115,7 @@ Status accept_losses(Session& session, const wire::ContainerInfo& container,
                      const GroupLosses& losses, const LossSurvey& survey) {
   ProgressBar progress("rebuilding");
   int unreported_poll_count = 0;
+  bool has_explained_wait = false;
   GroupMembers unmarked_members;
   std::set<uint32_t> skipped_servers;
   if (decode_layout(container.layout()).is_coded()) {
@@ -149,6 +150,13 @@ Status accept_losses(Session& session, const wire::ContainerInfo& container,
                           "the loss in group {} differs from the one that was listed; "
                           "review it with `loss show`, and accept it again",
                           group);
+      }
+      // The listing prefers a member without such an error.
+      if (loss.report.has_repair_error() && !std::exchange(has_explained_wait, true)) {
+        std::cerr << fmt::format(
+            "waiting: every member fails to rebuild group {}, which needs space for one more copy "
+            "of it; `cluster status` shows the error as repair_failed\n",
+            group);
       }
       wire::AcceptLossRequest& request =
           *calls.emplace_back(loss.server_address).request.mutable_accept_loss();

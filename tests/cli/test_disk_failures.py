@@ -1,6 +1,7 @@
 """Failed disks and lost data, as an operator meets them."""
 
 import random
+import select
 import shutil
 import unittest
 from pathlib import Path
@@ -130,13 +131,29 @@ class DiskFailureTest(CliTestCase):
         wait_until(lambda: self.get_nodes()["server-2"]["state"] != "up")
         self.run_command("loss", "accept", "ocean", exit_code=None)
 
-    def test_acceptance_skips_a_member_without_space(self):
-        self.remove_last_epoch()
+    def write_config_of_a_full_server(self):
         config_text = (self.directory / "cluster/cluster.toml").read_text()
         full_config_path = self.directory / "cluster/full.toml"
         full_config_path.write_text(
             config_text.replace("[settings]", f"[settings]\nserver_capacity_bytes = {12 << 20}")
         )
+        return full_config_path
+
+    def test_acceptance_says_that_it_waits_for_space(self):
+        self.remove_last_epoch()
+        full_config_path = self.write_config_of_a_full_server()
+        self.start_command("coordinator", "--id", 0)
+        for index in range(3):
+            self.start_command("server", "--id", index, "--config", full_config_path)
+        self.wait_for_problem("data_lost")
+        command = self.start_command("loss", "accept", "ocean")
+        self.assertTrue(select.select([command.stderr], [], [], TIMEOUT_SECONDS)[0])
+        self.assertIn(b"every member fails to rebuild group 0", command.stderr.readline())
+        self.assertIsNone(command.poll())
+
+    def test_acceptance_skips_a_member_without_space(self):
+        self.remove_last_epoch()
+        full_config_path = self.write_config_of_a_full_server()
         self.start_command("coordinator", "--id", 0)
         self.start_command("server", "--id", 0, "--config", full_config_path)
         for index in 1, 2:

@@ -29,3 +29,6 @@ would make all of the group's keys lost in every later epoch.
 A segment whose live part exceeds the free space is not compacted if the file system has no holes, or if its live index exceeds half
 of the free space, as with values of up to 32 bytes. Free one segment's size, or delete the other data too.
 `FullDiskTest.KnownIssueSegmentAboveTheFreeSpaceNeedsHoles` shows it.
+
+Nothing was built for it. Without holes, only a truncation frees part of a file, and the index is at its end. Moving the index first takes the space that is missing if it is large,
+and needs a format in which a segment's index is in another file. Segments end at half of the reserve, so only those of release 0.4.0, or another program that takes the reserve, cause this case.

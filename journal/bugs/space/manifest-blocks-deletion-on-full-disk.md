@@ -25,5 +25,7 @@ Status: open
 - **Cost:** on drives without a free block, creating a container or a named snapshot can fail with `no_space`. The refusal needs log format 7 and wire version 6.
 - **Still open:** the growth can exceed `RESERVE` on a single full server, or on full servers that are no witnesses. Commits continue, but without hole punching a released epoch
   frees nothing there until those containers or snapshots are deleted. `SpaceReserveTest.KnownIssueManifestAboveTheReserveFileNeedsHoles` shows it.
+- **Failed attempt:** without holes, deleting the dead segment before the manifest. That freed the space in this test, but a crash before the manifest then left the replica damaged in `RestartFromTheEarlierManifest*`.
+  Its index copy is gone too, so a power cut of all members would turn a stall into a reported loss.
 - **Changed test:** the simulator's readers already accepted `no_space` for a new name on full disks, but only with the earlier message.
   They now accept this refusal of a name too.
