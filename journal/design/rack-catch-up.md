@@ -38,8 +38,8 @@ Simulated, with two missed epochs and checkpoints of about 4 s.
 | four servers per link, three copies | 98 → 97% | **+110 → +31%** |
 | four servers per link, 8+2 | 94 → 92% | +30 → +17% |
 
-The arrows show change 6. The servers of a host get unequal shares of its link, so one finished its writes early, and its catch-up then took most of the link from the others. For `lag_timeout`
-after its last grant, a server that shares its link now keeps only a tenth of its share of the window in background transit. Smaller parts during its own writes too gave +27% and +19%, and were not kept.
+The arrows show change 6. The servers of a host get unequal shares of its link, so one finished its writes early, and its catch-up then took most of the link from the others. After its last frame, for as long
+as its writes took but [at most `lag_timeout`](../bugs/replication/small-epochs-starve-catch-up.md), a server that shares its link now keeps only a tenth of its share of the window in background transit. Smaller parts during its own writes too gave +27% and +19%, and were not kept.
 The rest is the weight and the parts that were already requested; the latter should matter less in longer checkpoints, which was not measured.
 
 ## Real processes

@@ -76,7 +76,8 @@ struct ServerContext {
   // Bounds the buffered bytes plus each class's bytes in transit, and thereby the flush at seal.
   // WriteCredit adapts it to the disk's rate.
   size_t max_unflushed_bytes = limits.write_bytes;
-  std::optional<Time> last_grant_time;  // Of write credit.
+  Time last_frame_time = Time::min();  // Both are set by record_granted_frame().
+  Time shared_writes_end_time = Time::min();
   uint64_t progress_counter = 0;
   uint64_t awaited_log_index = 0;   // Until `cluster` has reached it, each tick sends a heartbeat.
   uint64_t client_write_bytes = 0;  // Since the process started.
@@ -104,13 +105,23 @@ struct ServerContext {
                                    std::min(free_bytes, get_max_background_bytes()));
   }
 
+  // The writes of the host's other servers are taken to last up to twice as long as this one's, so
+  // frequent small epochs leave the link to a catch-up.
+  void record_granted_frame(Time grant_time) {
+    const Time now = runtime.get_time();
+    const Duration duration = now - std::max(grant_time, std::exchange(last_frame_time, now));
+    shared_writes_end_time =
+        std::min(std::max(shared_writes_end_time, now - duration) + 2 * duration,
+                 now + settings.lag_timeout);
+  }
+
   // The scheduler's weights protect only this server's writes. When those end, the other servers of
   // the host may still be receiving the same checkpoint. A small part of the window adds little to
   // their queue, and yet nearly fills a link that has none.
   size_t get_max_background_bytes() const {
     constexpr size_t kWindowDivisor = 10;
-    if (link_server_count == 1 || inbound_link.has_client_transfers() || !last_grant_time ||
-        runtime.get_time() - *last_grant_time >= settings.lag_timeout) {
+    if (link_server_count == 1 || inbound_link.has_client_transfers() ||
+        runtime.get_time() >= shared_writes_end_time) {
       return SIZE_MAX;
     }
     return std::max(LinkScheduler::kMinTransferBytes,

@@ -114,6 +114,37 @@ TEST_F(HostReturnTest, ServerWhoseWritesHaveEndedLeavesTheSharedLinkToTheOthers)
   EXPECT_EQ(run_checkpoint().min_copy_count, 3);
 }
 
+// The small epochs take about a fifth of the links.
+TEST_F(HostReturnTest, HostCatchesUpBetweenFrequentSmallEpochs) {
+  constexpr uint32_t kProcessCount = 50;
+  constexpr uint64_t kProcessBytes = 5'000'000;
+  start_cluster({.server_count = 15,
+                 .writer_count = 1,
+                 .writer_host_count = 1,
+                 .server_mbit = 1000,
+                 .round_trip_time = 5ms,
+                 .epoch_bytes = kProcessBytes,
+                 .chunk_bytes = 500'000,
+                 .servers_per_host = 5});
+  const auto first_host = {0U, 1U, 2U, 3U, 4U};
+  for (const uint32_t index : first_host) cut_server_power(index);
+  start_large_job(kProcessCount, kProcessBytes);
+  simulation_.run_for(15s);
+  run_checkpoint();
+  for (const uint32_t index : first_host) start_server(index);
+  const Duration start_time = simulation_.get_elapsed();
+  const double missed_bytes = kProcessCount * kProcessBytes;
+  while (sum_metric("transferred_bytes_total") + sum_metric("repaired_bytes_total") <
+         missed_bytes) {
+    run_checkpoint();
+    simulation_.run_for(200ms);
+    ASSERT_LT(simulation_.get_elapsed() - start_time, 100s);
+  }
+  const double slowdown =
+      (simulation_.get_elapsed() - start_time) / 1.0s / (missed_bytes / convert_to_rate(1000));
+  EXPECT_LT(slowdown, 2);
+}
+
 using CodedRebuildTest = LinkFixture;
 
 TEST_F(CodedRebuildTest, EndsSoonAfterLaterCheckpointsHaveReleasedItsEpochs) {

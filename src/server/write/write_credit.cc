@@ -51,7 +51,6 @@ Task<Result<wire::WriteCreditResponse>> WriteCredit::grant_credit(
     sender->update_rate(context_.runtime.get_time());
   }
   LinkScheduler::Permit permit = co_await turn;
-  context_.last_grant_time = context_.runtime.get_time();
   // The request has waited one turn for each of the sender's requests.
   sender->turn_duration = (context_.runtime.get_time() - request_time) / sender->link_waiter_count;
   --sender->link_waiter_count;
@@ -85,6 +84,7 @@ Result<bool> WriteCredit::record_frame(uint64_t connection_id, const Envelope& f
   }
 
   Grant& grant = grants.front();
+  context_.record_granted_frame(grant.permit.get_start_time());
   const Duration latency = grant.permit.record_delivery(frame.payload.size());
   const bool is_delayed =
       latency - kMinSenderQueueDelay > context_.inbound_link.get_lowest_latency();
