@@ -61,13 +61,13 @@ ProcessSession::ProcessSession(SessionContext& shared, uint64_t id,
 ProcessSession::~ProcessSession() {
   for (const auto& [key, epoch] : epochs_) epoch->is_closed = true;
   for (const auto& [id, relay_id] : relayed_calls_) shared_.relay.cancel_call(relay_id);
-  if (rank_client_id_ != 0) report_disconnection();
+  if (client_id_ != 0) report_disconnection();
   shared_.relay.add_processes(-1);
 }
 
 void ProcessSession::report_disconnection() {
   wire::Message request;
-  request.mutable_heartbeat()->set_disconnected_client(rank_client_id_);
+  request.mutable_heartbeat()->set_disconnected_client(client_id_);
   shared_.relay.call(std::move(request), std::nullopt, [](const Response& /*response*/) {});
 }
 
@@ -180,8 +180,8 @@ void ProcessSession::set_bypassed_servers(const std::vector<uint32_t>& servers) 
 }
 
 void ProcessSession::relay_call(wire::AgentMessage::Call& call) {
-  if (const auto& join = call.coordinator_request().join_epoch(); join.writer_count() > 1)
-    rank_client_id_ = join.process().client_id();
+  if (call.coordinator_request().has_route())
+    client_id_ = call.coordinator_request().route().client_id();
   CoordinatorRelay::Call relayed{.request = std::move(*call.mutable_coordinator_request()),
                                  .writer_timeout = Duration(call.writer_timeout_ns()),
                                  .on_response = [this, id = call.id()](Response response) {

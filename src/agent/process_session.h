@@ -62,7 +62,7 @@ class ProcessSession {
   std::unique_ptr<Timer> result_timer_;
   Time result_time_ = runtime_.get_time();
 
-  uint64_t rank_client_id_ = 0;  // Set once it joins an epoch with several ranks.
+  uint64_t client_id_ = 0;  // Set by its first request to the coordinators.
   bool has_called_server_ = false;
   std::vector<uint32_t> bypassed_servers_;                 // As last sent.
   std::map<uint64_t, RelayClient::CallId> relayed_calls_;  // By the process's id.

@@ -9,7 +9,7 @@ Status: fixed
 - **Fix.** The leader records the connection on which it last heard each client, and an agent reports each rank that disconnects from it. A client that is
   silent but connected has not ended, so its rank has a lease. That covers a paused process and a dead host.
 - **Tried before.** Blaming the absent rank in every case [aborted such jobs](new-clients-abort-epochs.md).
-- **Cost.** One heartbeat per exiting rank of an agent, merged with the others. A job that reuses its `run_id` without a takeover, after a host
+- **Cost.** One heartbeat per exiting client of an agent, merged with the others. A job that reuses its `run_id` without a takeover, after a host
   has lost power, loses an epoch if the successor of a rank on that host is more than `writer_timeout` late.
 - **Limit.** It does not cover a [killed rank](restarted-majority-hides-killed-rank.md), a job that is linked with 0.9.0, or a rank that this leader has never heard.
 - **Tests.** `TimeoutTest.RestartOfOneRankDoesNotHideTheSilenceOfAnother`, which has two ranks again, `RestartedRankTest.*` and

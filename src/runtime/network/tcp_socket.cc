@@ -147,6 +147,7 @@ void TcpSocket::attach(ScopedDescriptor descriptor, Callback<int> on_connect) {
   attach_time_ = std::chrono::steady_clock::now();
   on_connect_ = std::move(on_connect);
   descriptor_ = std::move(descriptor);
+  if (role_ == Handshake::Role::kInitiator) uninherited_socket_.emplace(descriptor_.get());
   ++context_.socket_count;
   set_socket_options(descriptor_.get());
   if (role_ == Handshake::Role::kAcceptor) {
@@ -210,6 +211,7 @@ void TcpSocket::close_descriptor() {
   if (!descriptor_.is_open()) return;
   context_.loop.remove_handler(descriptor_.get());
   epoll_events_ = 0;
+  uninherited_socket_.reset();
   // The number must not be reused while a thread still calls the kernel with it.
   if (thread_turn_ != nullptr) thread_turn_->closed_descriptor = std::move(descriptor_);
   descriptor_ = ScopedDescriptor();

@@ -11,6 +11,7 @@
 #include "runtime/network/handshake.h"
 #include "runtime/network/key_ring.h"
 #include "runtime/network/transfer_threads.h"
+#include "runtime/network/uninherited_socket.h"
 
 namespace epochstore {
 
@@ -106,6 +107,7 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   const Handshake::Role role_;
   const std::string peer_name_;
   ScopedDescriptor descriptor_;
+  std::optional<UninheritedSocket> uninherited_socket_;  // Of an initiator.
   uint32_t epoll_events_ = 0;
   bool is_closed_ = false;
   bool is_waiting_for_descriptor_ = false;
