@@ -77,35 +77,34 @@ def test_job_exits_if_only_some_ranks_are_interrupted_in_the_call(container, ran
             checkpointer.open_checkpoint()
     """
     mpiexec = Path(sys.executable).with_name("mpiexec")
-    command = "timeout", 60, mpiexec, "-n", rank_count, *make_python_command(container, source)
+    command = (
+        "timeout",
+        JOB_TIMEOUT_SECONDS,
+        mpiexec,
+        "-n",
+        rank_count,
+        *make_python_command(container, source),
+    )
     with start_process(*command, stdin=DEVNULL) as job:
         error = job.communicate()[1]
     assert job.returncode != 124 and "KeyboardInterrupt" in error, error
 
 
-def test_late_rank_learns_of_an_interrupt_that_no_longer_waits(container):
+def test_reductions_match_the_blocking_ones_of_other_languages(container):
     source = """
-        import signal, time, pytest
         from mpi4py import MPI
 
+        class BlockingCommunicator(MPI.Intracomm):
+            def Allreduce(self, *arguments):
+                super().Allreduce(*arguments)
+
         world = MPI.COMM_WORLD
-        signal.signal(signal.SIGALRM, signal.default_int_handler)
-        with container.start_checkpointer(world) as checkpointer:
+        communicator = BlockingCommunicator(world) if world.rank else world
+        with container.start_checkpointer(communicator) as checkpointer:
             with checkpointer.open_checkpoint():
-                world.Barrier()
-                if world.rank == 1:
-                    world.recv(source=0)
-            if world.rank != 1:
-                signal.alarm(2)
-            with pytest.raises((KeyboardInterrupt, epochstore.Error)):
-                checkpointer.open_checkpoint()
-            signal.signal(signal.SIGALRM, signal.SIG_IGN)
-            if world.rank == 0:
-                world.send(None, dest=1)
-            with checkpointer.open_checkpoint() as epoch:
-                epoch.require_array("step", 3)[world.rank] = 7
+                pass
     """
     mpiexec = Path(sys.executable).with_name("mpiexec")
-    python, *arguments = make_python_command(container, source)
-    run_command("timeout", 60, mpiexec, "-n", 3, python, "-m", "mpi4py", *arguments, stdin=DEVNULL)
-    assert container.acquire_snapshot().open_array("step")[:].tolist() == [7] * 3
+    command = mpiexec, "-n", 2, *make_python_command(container, source)
+    run_command("timeout", JOB_TIMEOUT_SECONDS, *command, stdin=DEVNULL)
+    assert container.get_committed_epoch() == 1

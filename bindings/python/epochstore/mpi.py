@@ -1,11 +1,16 @@
 """What the package needs of mpi4py, which is optional."""
 
+import atexit
 import functools
+import signal
+import sys
 import uuid
 from collections.abc import Callable
 from typing import Any, Protocol, TypedDict
 
 from . import _core
+
+_INTERRUPTED_EXIT_TIMEOUT_SECONDS = 25
 
 
 class Communicator(Protocol):
@@ -60,7 +65,18 @@ def make_max_reduction(communicator: Communicator) -> Callable[[Any], None]:
     """The result runs no Python code of its own, in which a signal handler could raise."""
     from mpi4py import MPI
 
-    # An interrupted rank can leave only a nonblocking reduction. The program's own method stays.
-    is_standard = getattr(type(communicator), "Allreduce", None) is MPI.Comm.Allreduce
-    allreduce = getattr(communicator, "Iallreduce" if is_standard else "Allreduce")
-    return functools.partial(_core.reduce_in_place, allreduce, MPI.IN_PLACE, MPI.MAX)
+    return functools.partial(_core.reduce_in_place, communicator.Allreduce, MPI.IN_PLACE, MPI.MAX)
+
+
+def limit_interrupted_exit(interrupt: KeyboardInterrupt) -> None:
+    """If `interrupt` ends the program, SIGALRM ends an exit that takes too long, and so the job.
+
+    Another rank can be in a reduction that this one never enters. MPI_Finalize would wait for it.
+    """
+
+    def start_alarm() -> None:
+        if getattr(sys, "last_value", None) is interrupt:
+            signal.signal(signal.SIGALRM, signal.SIG_DFL)
+            signal.alarm(_INTERRUPTED_EXIT_TIMEOUT_SECONDS)
+
+    atexit.register(start_alarm)

@@ -1,13 +1,9 @@
 #include "communicator.h"
 
 #include <algorithm>
-#include <chrono>
 #include <cstring>
 #include <memory>
 #include <optional>
-#include <thread>
-
-#include "client/library/collective.h"
 
 // A signal handler's exception must neither skip a reduction nor discard its result, or the ranks
 // would continue in different reductions. Handlers run only in Python code, so none surrounds the
@@ -51,28 +47,6 @@ struct Reducer {
   }
 };
 
-// The other ranks may have been interrupted outside the call, and then never enter it. An
-// interrupted rank therefore waits only for those that are in it. MPI completes the reduction for
-// later ones during this rank's next calls.
-void wait_for_request(nb::object request, nb::handle values) {
-  constexpr std::chrono::seconds kInterruptedTimeout{3};
-  const auto last_value = nb::cast<int64_t>(values[nb::int_(-1)]);
-  if (!client::is_interrupt_reduction({&last_value, 1})) {
-    request.attr("Wait")();
-    return;
-  }
-  const auto deadline = std::chrono::steady_clock::now() + kInterruptedTimeout;
-  while (!nb::cast<bool>(request.attr("Test")())) {
-    if (std::chrono::steady_clock::now() >= deadline) {
-      request.release();  // MPI still needs both.
-      values.inc_ref();
-      return;
-    }
-    const nb::gil_scoped_release release;
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  }
-}
-
 }  // namespace
 
 Communicator make_communicator(uint32_t rank, uint32_t size, nb::object reduce_max) {
@@ -91,10 +65,7 @@ Communicator make_communicator(uint32_t rank, uint32_t size, nb::object reduce_m
 
 void bind_communicator(nb::module_& module) {
   module.def("reduce_in_place", [](nb::handle allreduce, nb::handle in_place, nb::handle operation,
-                                   nb::handle values) {
-    nb::object request = allreduce(in_place, values, operation);
-    if (nb::hasattr(request, "Wait")) wait_for_request(std::move(request), values);
-  });
+                                   nb::handle values) { allreduce(in_place, values, operation); });
 }
 
 }  // namespace epochstore::python

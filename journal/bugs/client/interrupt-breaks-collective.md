@@ -11,6 +11,6 @@ use of its result.
 there. Letting only the interrupted rank repeat its call was rejected: it may call `finish_run()` instead. A handler that raises between calls can still make
 ranks differ in their calls, as with any MPI collective.
 
-**Cost.** An interrupted rank waits until the others have entered the call, and have ended their own waits. In Python, that wait [is now bounded](interrupted-rank-waits-forever.md).
+**Cost.** An interrupted rank waits until the others have entered the call, and have ended their own waits.
 
 **Test.** `test_last_checkpoint_follows_an_interrupted_one` in `bindings/tests/test_collective_interrupts.py`.

@@ -8,9 +8,14 @@ Found by the model tester of the clients and connectors. The [fix that keeps ran
 
 **Cause.** An interrupted rank joined a blocking reduction, which the others need never enter.
 
-**Fix.** Python reduces with `MPI_Iallreduce`. An interrupted rank knows the result, so it waits for at most 3 s, and leaves the request to MPI. A later rank still fails in step.
-No message follows such a reduction. A final reduction in `__exit__` was rejected: a rank with an exception would block there while the others are in the program's own MPI calls.
+**Fix.** If an uncaught `KeyboardInterrupt` has left the checkpointer of several ranks, the exit sets an alarm of 25 s. It ends a rank that is still in `MPI_Finalize`, and the launcher then ends the job.
 
-**Limit.** A rank that the signal reaches inside a reduction still waits, as in any mpi4py program. So does one whose communicator has its own `Allreduce`.
+**Rejected.**
 
-**Test.** `test_job_exits_if_only_some_ranks_are_interrupted_in_the_call` and the next in `bindings/tests/test_collective_interrupts.py`.
+- With `MPI_Iallreduce`, an interrupted rank left the reduction after 3 s. A model tester showed that it never matches the blocking call of C and Fortran ranks, and that an exit with a pending request strands other ranks. It was undone.
+- With a final reduction in `__exit__`, a rank with an exception would block while the others are in the program's own MPI calls.
+- `MPI_Abort` at once would cut off the other ranks' cleanup.
+
+**Limit.** A rank that catches the interrupt, or raises `SystemExit`, and then skips the collective call still blocks the others, as in any mpi4py program.
+
+**Tests.** `test_job_exits_if_only_some_ranks_are_interrupted_in_the_call` and the next in `bindings/tests/test_collective_interrupts.py`.

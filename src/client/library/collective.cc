@@ -10,7 +10,9 @@ namespace epochstore::client {
 namespace {
 
 constexpr size_t kMaxMessageBytes = 2048;
+// A reduced status has, from the highest bits: the priority, size - rank, and the error code.
 constexpr int kRankShift = 8;
+constexpr int kPriorityShift = 40;
 
 Result<std::string> broadcast_message(const Communicator& communicator, std::string_view message,
                                       bool is_sender) {
@@ -50,14 +52,9 @@ Status reduce_status(const Communicator& communicator, const Status& status, uin
   std::vector<int64_t> reduced(values.begin(), values.end());
   reduced.push_back(own_status);
   RETURN_IF_ERROR(communicator.reduce_max(reduced));
-  if (status.code() == ErrorCode::kInterrupted) return status;
   std::copy_n(reduced.begin(), values.size(), values.begin());
   const auto code = static_cast<ErrorCode>(static_cast<uint8_t>(reduced.back()));
   if (code == ErrorCode::kOk) return {};
-  if (code == ErrorCode::kInterrupted) {  // That rank may have left, so it sends no message.
-    return make_error(code, "rank {} was interrupted",
-                      communicator.size - static_cast<uint32_t>(reduced.back() >> kRankShift));
-  }
   Result<std::string> message =
       broadcast_message(communicator, status.message(), reduced.back() == own_status);
   RETURN_IF_ERROR(message);
