@@ -161,6 +161,10 @@ TEST(EmptyMembersRebuildTest, OriginalDisksKeepTheirReplicasForAFurtherRebuild) 
   ASSERT_THAT(cluster.call_leader(drain), is_ok());
   cluster.simulation.run_for(60s);
   const auto members = list_members();
+  // Otherwise the power cut can restore the deleted replica of a former member.
+  for (auto* node : cluster.server_nodes) {
+    ASSERT_THAT(cluster.simulation.run_task(node->get_disk().sync_directory()), is_ok());
+  }
   cut_power(cluster);
   std::map<uint32_t, simulation::DiskImage> disks;
   for (const wire::Member& member : members) disks[member.server()] = {};

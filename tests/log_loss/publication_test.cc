@@ -262,6 +262,7 @@ TEST_F(PublicationTest, RestartOfAllCoordinatorsDoesNotDelayOpenContainer) {
   EXPECT_EQ(call_leader(parse_text("get_container <container: 1>")).status().code(),
             ErrorCode::kTimeout);
   start_server(2);
+  simulation.run_for(2s);  // Until the publication, a reader rightly gets epoch 1.
   EXPECT_EQ(check_snapshot(), "epoch 2");
 }
 

@@ -50,7 +50,10 @@ TEST_P(UnrecordedResultTest, RequestSucceedsOnceTheNodesReturn) {
   stop_servers();
   LeaderChannel channel(simulation.add_node("operator"), definition);
   Completion<Response> completion;
-  channel.call(parse_text("{}", GetParam()), 1min, completion.make_callback());
+  // With a call identity, like a client's, since a leader change repeats the request.
+  channel.call(parse_text("{} call <caller: 1 sequence: 1 first_pending_sequence: 1 position <>>",
+                          GetParam()),
+               1min, completion.make_callback());
   simulation.run_for(1s);
   start_coordinator(1);
   for (const uint32_t rack : {0, 1, 2}) set_rack_running(rack, true);  // For the next election.

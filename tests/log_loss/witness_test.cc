@@ -180,8 +180,9 @@ TEST_F(WitnessTest, ReplacesDeadFullAndRemovedWitnesses) {
 
   // Its manifest grows until it no longer fits.
   simulation::SimulatedDisk& disk = server_nodes[full_server]->get_disk();
-  for (int index = 0; index < 100 && std::ranges::count(list_witnesses(), full_server) != 0;
-       ++index) {
+  // The poll can fall between the two entries of the change, which list_witnesses() rejects.
+  for (int index = 0;
+       index < 100 && std::ranges::count(get_witness_set().servers(), full_server) != 0; ++index) {
     disk.get_options().capacity_bytes = 1;
     ASSERT_TRUE(name_snapshot(fmt::format("{:01000}", index)).is_ok());
     simulation.run_for(2s);
