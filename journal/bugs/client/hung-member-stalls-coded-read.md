@@ -11,4 +11,7 @@ Found by a model tester of the core. Both cases were regressions of the [restart
 
 Both use hedges, which busy members decline, so they add nothing to an overload.
 
+**A sibling,** found by a model tester of that fix, and also in 0.9.0: with two hung disks, a listing waited 32 s. Only its first attempt could leave a straggler. The second now can too, after `lag_timeout`.
+That tester also saw reads of single keys and boxes take 30 s with two hung disks. The fix was not checked against those runs.
+
 **Tests.** `HungMemberTest` in `tests/client_faults/hung_member_test.cc`. Without the fixes its reads took 23 to 30 s.

@@ -12,6 +12,7 @@
 #include "common/coding.h"
 #include "common/hash.h"
 #include "epochstore/limits.h"
+#include "protocol/coding/erasure_code.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::client {
@@ -207,8 +208,8 @@ class KeyLister {
     body.set_lists_stored_objects(target_.lists_stored_objects);
     body.set_lists_stored_chunks(target_.lists_stored_chunks);
 
-    const Response response = co_await call_server(*source.server, std::move(request),
-                                                   source.failed_servers.empty() && !has_retried_);
+    const Response response =
+        co_await call_server(*source.server, std::move(request), get_min_straggler_latency(source));
     if (response.is_ok() && ++round_.response_count == round_.request_count / 2 + 1) {
       round_.median_latency = context_.runtime.get_time() - round_.start_time;
     }
@@ -222,9 +223,16 @@ class KeyLister {
     co_return status;
   }
 
-  // Fails once the server is bypassed and has had suspect_timeout to answer. A first attempt also
-  // fails if the server is much slower than the others, since the page waits for all of them.
-  Task<Response> call_server(ServerId server, wire::Message request, bool is_first_attempt) {
+  // Two members of a group may hang. Under an even overload, further attempts only add load.
+  Duration get_min_straggler_latency(const Source& source) const {
+    if (has_retried_ || source.failed_servers.size() >= kParityCount) return Duration::max();
+    return source.failed_servers.empty() ? Duration() : context_.cluster.settings.lag_timeout;
+  }
+
+  // Fails once the server is bypassed and has had suspect_timeout to answer. After `min_latency`,
+  // it also fails if the server is much slower than the others, since the page waits for all of
+  // them.
+  Task<Response> call_server(ServerId server, wire::Message request, Duration min_latency) {
     Completion<Response> completion;
     context_.transport.call_server(server, std::move(request), wire::Message::kListResponse,
                                    completion.make_callback());
@@ -234,7 +242,7 @@ class KeyLister {
     Callback<Duration> start_timer = [&](Duration delay) {
       timer = context_.runtime.start_timer(delay, [&] {
         const Duration elapsed = context_.runtime.get_time() - round_.start_time;
-        const bool is_straggler = is_first_attempt && elapsed >= get_straggler_latency();
+        const bool is_straggler = elapsed >= std::max(min_latency, get_straggler_latency());
         const bool is_unreachable =
             elapsed >= settings.suspect_timeout && context_.transport.is_bypassed(server);
         if (!is_straggler && !is_unreachable) return start_timer(settings.heartbeat_interval);
