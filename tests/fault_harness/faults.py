@@ -69,6 +69,17 @@ NETWORK_FAULTS = [
     for action in ("isolate", "cut_one_way", "cut_some_links")
     for target in ("host", "client_host")
 ]
+ALL_FAULTS = [
+    *PROCESS_FAULTS,
+    *AGENT_FAULTS,
+    *RUNNING_DISK_FAULTS,
+    *MEMBERSHIP_FAULTS,
+    *SELECTIVE_CUTS,
+    *NETWORK_FAULTS,
+    DISJOINT_CORRUPTION,
+    SLOW_LINK,
+    KEY_ROTATION,
+]
 
 
 def log_message(message: str) -> None:

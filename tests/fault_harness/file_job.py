@@ -53,6 +53,7 @@ class FileJob:
         self.directory = directory
         self.containers: list[Container] = []
         self.step = 0
+        self.aborted_steps: set[int] = set()
 
     def run_cli(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         command = [self.executable, *arguments, "--json", "--config", self.config_path]
@@ -60,11 +61,14 @@ class FileJob:
         print(arguments, result.returncode, result.stderr.strip(), flush=True)
         return result
 
-    def has_succeeded(self, *arguments: object) -> bool:
+    def run_checked(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         result = self.run_cli(*arguments)
         if result.returncode not in (0, *FAULT_EXIT_CODES):
             raise RuntimeError(f"{arguments} exited with {result.returncode}: {result.stderr}")
-        return result.returncode == 0
+        return result
+
+    def has_succeeded(self, *arguments: object) -> bool:
+        return self.run_checked(*arguments).returncode == 0
 
     def add_container(self) -> None:
         """A layout is refused while faults leave too few failure domains."""
@@ -81,7 +85,10 @@ class FileJob:
         for name, contents in make_tree(self.step).items():
             (source / name).parent.mkdir(parents=True, exist_ok=True)
             (source / name).write_bytes(contents)
-        if self.has_succeeded("put-files", container.name, source, "--run-id", "files"):
+        result = self.run_checked("put-files", container.name, source, "--run-id", "files")
+        if "epoch_aborted" in result.stderr:
+            self.aborted_steps.add(self.step)
+        if result.returncode == 0:
             container.confirmed_steps.append(self.step)
             container.min_step = self.step
 
@@ -95,6 +102,8 @@ class FileJob:
         step = int(tree["step"])
         if step < container.min_step:
             raise RuntimeError(f"{container.name} has step {step} after {container.min_step}")
+        if step in self.aborted_steps:
+            raise RuntimeError(f"{container.name} has step {step}, which was reported as aborted")
         if tree != make_tree(step):
             raise RuntimeError(f"the files of {container.name} differ from those of step {step}")
         container.min_step = step

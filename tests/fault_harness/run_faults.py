@@ -11,7 +11,7 @@ from pathlib import Path
 
 from check_history import report_violations
 from deployment import Deployment, HarnessError
-from faults import FaultInjector, log_message
+from faults import ALL_FAULTS, FaultInjector, log_message
 from loop_disk import LoopDisk, can_mount_loop_devices
 from network import can_create_namespaces
 from rolling_upgrade import RollingUpgrade
@@ -57,7 +57,12 @@ def parse_options() -> argparse.Namespace:
         "--next-bin-directory", type=Path, help="upgrade the nodes to this release meanwhile"
     )
     parser.add_argument(
-        "--first-faults", nargs="+", default=[], help="ACTION:TARGET; they lead the first episodes"
+        "--first-faults",
+        nargs="+",
+        default=[],
+        choices=[":".join(fault) for fault in ALL_FAULTS],
+        metavar="ACTION:TARGET",
+        help="they lead the first episodes",
     )
     parser.add_argument("--files", action="store_true", help="also run file_job.py")
     parser.add_argument("--slow-links", action="store_true", help="also limit hosts to 1 MB/s")
