@@ -75,6 +75,8 @@ which no longer count against the link's window; that this lets the fragment fet
 | pins filled the disks | 7 | [The forecast omitted the index copies](../bugs/space/forecast-omits-index-copies.md). |
 
 The simulator's final comparison also timed out in two seeds, because it made all members decode at once with 64 KiB of memory. It now probes one coded replica at a time, with the same timeout.
+Concurrent probes with that timeout of 3 s were tried again later. About one seed in 700 still failed, also with a valid 1 MiB. The one that was traced was only slow: its 120 probes ended after 4.3 s.
+The comparison now does both: each probe alone within 3 s, and then all at once within 3 s per member, which finds servers that wait for each other.
 In one of the first five runs of the fault harness, a transfer's source marked itself damaged beside a failed disk. That build still asked the peers for bytes that a compacted
 write of the source held, which gives the same message and has since been fixed.
 

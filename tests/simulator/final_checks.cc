@@ -30,7 +30,16 @@ Task<Status> compare_replicas(TestEnvironment& environment, EpochId id) {
     }
   }
   environment.count_event("replica_comparisons");
-  co_return co_await environment.prober.probe_replicas(id, std::move(replicas));
+  Duration timeout = Administrator::kNodeCallTimeout;
+  if (layout.is_coded()) {
+    for (const ReplicaProber::Replica& replica : replicas) {
+      CO_RETURN_IF_ERROR(co_await environment.prober.probe_replicas(id, {replica}));
+      ++environment.final_check_answer_count;
+    }
+    // Each probe loads all members of its group. Concurrent ones must not wait for each other.
+    timeout *= layout.get_member_count();
+  }
+  co_return co_await environment.prober.probe_replicas(id, std::move(replicas), timeout);
 }
 
 }  // namespace
