@@ -52,6 +52,15 @@ Two slow readers of 64 MiB chunks still delayed other large reads, until the sec
 The response continues at its offset if its items' checksums are unchanged, and starts again otherwise. The pieces also end the wait in the link
 scheduler, where a slow reader's whole response held half of the window for 0.6 s.
 
+A model tester found two faults in the first version:
+
+- **A reader with a round trip of 100 ms was throttled,** since only four pieces could be unconfirmed. Limiting the send queue instead left 1.1 to 5 s for 32 MiB, against 0.5 s for a whole
+  frame, because the link's window grows slowly. Pieces sized by the reader's rate gave 1.5 to 3 s. Two responses may now bypass the window for `suspect_timeout` while no other reply waits: 0.4 to 0.5 s.
+- **A response started again whenever the choice to compress changed.** A request now keeps its first choice.
+
+That tester also measured what the turns cost. Six readers of a 64 MiB chunk at 40 Mbit/s caused 11.9 GB of disk reads in 70 s instead of 0.95, and four times the CPU time, and completed 8 reads instead of 10.
+A fast reader beside them needed 1 to 2 s instead of 11 to 16.
+
 **Cost.** Each end copies such a response once more, and a ping confirms each piece. A connection that has proved fast gets whole responses
 for `lag_timeout`. Requests of a restart have at most 2 MiB, and are not affected. A response that gives up its memory makes no progress until its next turn.
 

@@ -5,8 +5,8 @@
 namespace epochstore::server {
 namespace {
 
-constexpr size_t kMaxUnconfirmedPieceCount = LinkScheduler::kTransfersPerWindow;
-// The unconfirmed pieces together are no larger than an ordinary response.
+constexpr size_t kMaxQueuedPieceCount = 4;
+// The queued pieces together are no larger than an ordinary response.
 constexpr size_t kPiecesPerBudget = 64;
 
 }  // namespace
@@ -15,28 +15,37 @@ Task<bool> PieceSender::send_payload(Reply& reply, ReadMemory::Reservation reser
   const BufferList payload = std::exchange(reply.payload, {});
   const size_t total_bytes = get_total_size(payload);
   reservation.shrink_to(total_bytes);
-  // Aggregation, or the choice to compress, can have changed the encoding.
+  // Aggregation can have changed the encoding.
   std::string encoded_items;
   for (const auto& item : reply.message.read_response().items())
     item.AppendToString(&encoded_items);
-  if (std::exchange(encoded_items_, encoded_items) != encoded_items) offset_ = 0;
+  if (std::exchange(encoded_items_, encoded_items) != encoded_items &&
+      std::exchange(offset_, 0) != 0) {
+    context_.increment_metric("restarted_responses_total");
+  }
   start_time_ = window_->delivery_time = context_.runtime.get_time();
   window_->delivered_bytes = 0;
 
-  const size_t max_piece_bytes =
-      std::max(context_.limits.read_bytes / kPiecesPerBudget, kDiskBlockBytes);
+  const size_t max_piece_bytes = get_max_piece_bytes();
+  std::optional<Semaphore::Permit> bypass = replies_.try_acquire_bypass();
   while (offset_ < total_bytes && !is_abandoned() && !should_stop(reservation, total_bytes)) {
-    if (window_->piece_count >= kMaxUnconfirmedPieceCount) {
+    if (context_.runtime.get_time() - start_time_ >= context_.settings.suspect_timeout)
+      bypass.reset();
+    if (is_queue_full()) {
       co_await wait_for_delivery();
       continue;
     }
-    const size_t byte_count = std::min(
-        {total_bytes - offset_, max_piece_bytes, context_.outbound_link.get_transfer_bytes()});
-    co_await replies_.wait_for_turn(connection_, reservation.container, byte_count, read_id_);
+    size_t byte_count = std::min(total_bytes - offset_, max_piece_bytes);
+    if (bypass && replies_.get_queued_bytes() == 0) {
+      context_.send_rate.add_bytes(context_.runtime.get_time(), byte_count);
+    } else {
+      byte_count = std::min(byte_count, context_.outbound_link.get_transfer_bytes());
+      co_await replies_.wait_for_turn(connection_, reservation.container, byte_count, read_id_);
+    }
     if (!is_abandoned()) send_piece(payload, byte_count);
   }
   memory_.hold_queued_pieces(connection_, std::move(reservation),
-                             window_->piece_count * max_piece_bytes);
+                             kMaxQueuedPieceCount * max_piece_bytes);
   if (offset_ < total_bytes) co_return is_abandoned();
 
   connection_.fast_reader_end_time = context_.runtime.get_time() + context_.settings.lag_timeout;
@@ -44,6 +53,16 @@ Task<bool> PieceSender::send_payload(Reply& reply, ReadMemory::Reservation reser
       estimate_delivered_bytes(context_.settings.heartbeat_interval);
   reply.message.mutable_read_response()->set_follows_pieces(total_bytes != 0);
   co_return true;
+}
+
+size_t PieceSender::get_max_piece_bytes() const {
+  return std::max(context_.limits.read_bytes / kPiecesPerBudget, kDiskBlockBytes);
+}
+
+// A limit on the unconfirmed pieces would also limit what a distant reader gets per round trip.
+bool PieceSender::is_queue_full() const {
+  return connection_.channel->get_queued_bytes() >
+         (kMaxQueuedPieceCount - 1) * get_max_piece_bytes();
 }
 
 // The delays bound both what another read waits, and how often a response is assembled again.
@@ -73,7 +92,7 @@ double PieceSender::estimate_delivered_bytes(Duration duration) const {
 }
 
 Task<> PieceSender::wait_for_window() {
-  while (window_->piece_count >= kMaxUnconfirmedPieceCount && !is_abandoned()) {
+  while (!is_abandoned() && is_queue_full()) {
     co_await wait_for_delivery();
   }
 }
@@ -103,13 +122,11 @@ void PieceSender::send_piece(const BufferList& payload, size_t byte_count) {
   message.set_is_response(true);
   connection_.channel->send(message, {piece});
 
-  ++window_->piece_count;
   wire::Message ping;
   ping.mutable_ping();
   connection_.channel->call(
       std::move(ping), {},
       [&runtime = context_.runtime, window = window_, byte_count](const Response&) {
-        --window->piece_count;
         window->delivered_bytes += byte_count;
         window->delivery_time = runtime.get_time();
         if (auto on_delivery = std::exchange(window->on_delivery, nullptr)) on_delivery(true);

@@ -31,7 +31,6 @@ class PieceSender {
  private:
   // Shared with the callbacks of the pings that confirm the pieces.
   struct Window {
-    size_t piece_count = 0;  // Unconfirmed.
     size_t delivered_bytes = 0;
     Time delivery_time;
     Callback<bool> on_delivery;
@@ -40,6 +39,8 @@ class PieceSender {
   bool is_abandoned() const {
     return connection_.is_closed() || connection_.is_read_cancelled(read_id_);
   }
+  size_t get_max_piece_bytes() const;
+  bool is_queue_full() const;
   bool should_stop(ReadMemory::Reservation& reservation, size_t total_bytes);
   // What the reader receives in `duration`, at its rate since `start_time_`.
   double estimate_delivered_bytes(Duration duration) const;

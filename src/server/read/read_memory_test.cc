@@ -182,6 +182,39 @@ TEST_F(ReadMemoryTest, VerySlowReadersAllAdvanceInTurns) {
   EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
 }
 
+TEST_F(ReadMemoryTest, DistantReaderNeedsFewRoundTripsForALargeChunk) {
+  const auto byte_count = static_cast<uint32_t>(Limits(settings).read_bytes);
+  const std::string region = encode_region({{0, byte_count}});
+  commit_chunk(region, generate_incompressible_bytes(byte_count));
+  simulation::SimulatedNode& node = simulation.add_node("distant-client");
+  node.attach_link(std::make_shared<simulation::SimulatedLink>(simulation::LinkOptions{
+      .bytes_per_second = 100'000'000, .queue_bytes = 10'000'000, .delay = 100ms}));
+  Channel channel(node, node.get_network().connect(get_node(0).get_name()), settings, {});
+  const auto measure_read = [&](const std::string& read_region) {
+    const Duration start_time = simulation.get_elapsed();
+    EXPECT_TRUE(simulation.run_task(start_call(channel, make_chunk_read(read_region))).is_ok());
+    return simulation.get_elapsed() - start_time;
+  };
+  measure_read(encode_region({{0, 1}}));
+  const Duration round_trip_time = measure_read(encode_region({{0, 1}}));
+  EXPECT_LT(measure_read(region) / round_trip_time, 10);
+}
+
+// The later readers' replies queue on the link, which makes the server compress.
+TEST_F(ReadMemoryTest, ResponseKeepsItsEncodingWhenItIsAssembledAgain) {
+  const auto byte_count = static_cast<uint32_t>(Limits(settings).read_bytes);
+  std::string payload = generate_incompressible_bytes(byte_count);
+  for (size_t offset = 0; offset < byte_count; offset += 1024)
+    payload.replace(offset, 512, 512, 'a');
+  commit_chunk(encode_region({{0, byte_count}}), payload);
+  add_slow_readers(3, make_chunk_read(encode_region({{1, byte_count - 1}})), byte_count / 15);
+  simulation.run_for(5s);
+  add_slow_readers(40, make_chunk_read(encode_region({{1, 30'000}})), 300'000);
+  simulation.run_for(15s);
+  EXPECT_GT(get_metric(0, "reassembled_reads_total"), 5);
+  EXPECT_EQ(get_metric(0, "restarted_responses_total"), 0);
+}
+
 TEST_F(ReadMemoryTest, PausedReadersOfLargeChunksDelayNoOtherForLong) {
   const auto byte_count = static_cast<uint32_t>(Limits(settings).read_bytes);
   const std::string region = encode_region({{0, byte_count}});

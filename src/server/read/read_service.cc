@@ -267,13 +267,16 @@ Task<Result<Reply>> ReadService::handle_read(InboundConnection& connection,
   const absl::Cleanup release_backlog = [&] { backlog_bytes_ -= requested_bytes; };
 
   std::optional<PieceSender> pieces;
+  std::optional<bool> should_compress;
   while (true) {
     if (pieces) co_await pieces->wait_for_window();
     Result<ReadScope> scope =
         co_await admit_request(connection, request.view(), view_keys, total_cost);
     CO_RETURN_IF_ERROR(scope);
     if (connection.is_read_cancelled(request.read_id())) break;
+    scope->should_compress = should_compress;
     Reply reply = co_await read_items(request, *costs, *scope);
+    should_compress = scope->should_compress;
     const size_t byte_count = get_total_size(reply.payload);
     if (pieces || should_send_pieces(connection, request, byte_count)) {
       // The rest depends on the reader, and must not make this server decline hedges.
@@ -512,13 +515,14 @@ Task<> ReadService::read_chunk(const wire::ReadRequest& request, int first_index
   // the limit, and not the processor (journal/design/restart-reads.md).
   const Time now = context_.runtime.get_time();
   if (replies_.get_queued_bytes() != 0) compression_end_time_ = now + kCompressionPeriod;
+  if (!scope.should_compress) scope.should_compress = now < compression_end_time_;
   for (size_t index = 0; index < results.size(); ++index) {
     RegionData& region_data = (*data)[index];
     if (region_data.is_empty()) {
       results[index] = Status(ErrorCode::kNotFound, "");
       continue;
     }
-    if (now < compression_end_time_) {
+    if (scope.should_compress == true) {
       compress_region_data(region_data, regions[index].region, query.fill_value.size(),
                            context_.runtime.get_buffer_pool());
     }

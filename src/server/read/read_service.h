@@ -38,6 +38,9 @@ class ReadService {
     InboundConnection& connection;
     ReadMemory::Reservation reservation;
     std::map<ViewKey, ViewResult> views;
+    // The first chunk decides it for the whole request, so that a response in pieces keeps its
+    // encoding when it is assembled again.
+    mutable std::optional<bool> should_compress;
   };
 
   static ViewKey get_view_key(const wire::ReadRequest::Item& item) {

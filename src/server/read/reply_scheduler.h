@@ -16,6 +16,9 @@ class ReplyScheduler {
   // read with `read_id` is cancelled by then. The reply counts against the share of `container`.
   Task<> wait_for_turn(InboundConnection& connection, ContainerId container, size_t byte_count,
                        uint64_t read_id = 0, TrafficClass traffic_class = TrafficClass::kClient);
+  // The link's window needs seconds to grow to a long round trip. Like whole large replies, two
+  // responses in pieces may therefore exceed it for a while, as long as no other reply waits.
+  std::optional<Semaphore::Permit> try_acquire_bypass() { return bypasses_.try_acquire_permit(1); }
   // Of the replies that wait for their turn.
   size_t get_queued_bytes() const { return link_.get_queued_bytes(); }
 
@@ -26,6 +29,7 @@ class ReplyScheduler {
   Runtime& runtime_;
   LinkScheduler& link_;
   PeakSendRate& send_rate_;
+  Semaphore bypasses_{runtime_, 2};
   TaskScope tasks_;
 };
 
