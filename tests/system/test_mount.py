@@ -267,7 +267,11 @@ def test_failed_release_keeps_the_exit_code_of_the_command(ocean, directory, out
     commit_fields(ocean)
     credential = output_directory / "reader.toml"
     run_cli("credential", "issue", "ocean", "--access", "read-only", "--output", credential)
-    script = f"{EXECUTABLE} credential revoke 1 && sleep 2 && exit 7"
+    # A revoked credential can release its pins until its key is retired.
+    commands = ("credential revoke 1", "key rotate", "key retire")
+    script = (
+        " && ".join(f"{EXECUTABLE} {command}" for command in commands) + " && sleep 2 && exit 7"
+    )
     arguments = "--config", credential, "--", "sh", "-c", script
     with start_mount_process("ocean", directory, *arguments) as process:
         _, error = process.communicate(timeout=TIMEOUT_SECONDS)
