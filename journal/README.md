@@ -51,6 +51,7 @@ entry, or a part of it.
 | [majority-restart](design/majority-restart.md) | resuming with a bare majority of the coordinators, and changing their number | |
 | [roster-in-the-log](design/roster-in-the-log.md) | one leader through a resize or a replacement | |
 | [salvaged-pins](design/salvaged-pins.md) | keeping a pin that only an absent coordinator knows | |
+| [results-without-witnesses](design/results-without-witnesses.md) | which results a leader confirms while too few witnesses run | |
 | [rejoin-after-lost-revisions](design/rejoin-after-lost-revisions.md) | a server with lost revisions keeps its data | |
 | [removals-count-recorded-members](design/removals-count-recorded-members.md) | a removal counts only copies that no restart can lose | |
 | [blocked-histories](design/blocked-histories.md) | completing a forced rebuild of the log | |
@@ -78,6 +79,8 @@ entry, or a part of it.
 | [network-roofline](measurements/network-roofline.md) | the write rate on separate machines in 0.2.0 | its figures, by [flow-control](design/flow-control.md) |
 | [flow-control](design/flow-control.md) | windows that follow the link | its window rules, by [link-scheduler](design/link-scheduler.md) |
 | [piece-memory](design/piece-memory.md) | the memory of writes that arrive in pieces | |
+| [memory-budget](design/memory-budget.md) | one budget for a server's queues, open indexes and cache | |
+| [descriptor-limit](design/descriptor-limit.md) | running with few file descriptors | |
 | [link-scheduler](design/link-scheduler.md) | one scheduler for writes, replies and fetches on lossy and slow links | |
 | [fair-shares](design/fair-shares.md) | turns by container, so that a large job does not stall a small one | |
 | [checkpoint-tail](measurements/checkpoint-tail.md) | why a few of 400 servers finished late | |
@@ -95,6 +98,7 @@ entry, or a part of it.
 | [file-compression](design/file-compression.md) | detecting the word size, byte order, alignment and row length of untyped blocks | |
 | [file-checkpoints](design/file-checkpoints.md) | `add_files` and `restore_files` | |
 | [epoch-history](design/epoch-history.md) | a range of epochs as one lazy dataset | |
+| [coordinate-log](design/coordinate-log.md) | checking a dataset's coordinates against uncommitted writes | |
 
 ## Storage
 
@@ -183,6 +187,7 @@ entry, or a part of it.
 | [key-rotation](design/key-rotation.md) | replacing the cluster key under running jobs | |
 | [access-control](design/access-control.md) | snapshot locks, kinds of credentials, and the audit log | |
 | [upgrades](design/upgrades.md) | a format fingerprint in the handshake; rolling upgrades with gates and recorded formats | |
+| [file-versions](design/file-versions.md) | keeping the previous release from changing a finalized node's files | |
 
 ## Checks
 

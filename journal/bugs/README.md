@@ -153,6 +153,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [A coordinator cannot start on a read-only disk](coordinators/read-only-coordinator-cannot-start.md) |
 | open | [If most ranks are restarted, a killed one costs `stall_timeout`](coordinators/restarted-majority-hides-killed-rank.md) |
 | limit | [An inherited commit blocked readers while a drive hung](coordinators/inherited-commit-blocks-readers.md) |
 | fixed | [Epochs that could not commit delayed other jobs by a minute](coordinators/blocked-epochs-hold-seal-slots.md) |
@@ -161,6 +162,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A directive or report above the frame limit locked out every server](coordinators/control-messages-exceed-frame-limit.md) |
 | fixed | [Elections repeated with 400 servers and 4,000 containers](coordinators/election-loop-with-many-containers.md) |
 | fixed | [An empty epoch blocked readers after unnoticed drive failures](coordinators/empty-commit-on-failed-drives.md) |
+| fixed | [An ended client counted as connected, and aborted its run's next epoch](coordinators/ended-client-counts-as-connected.md) |
 | fixed | [A rollback without force stopped a live run after a resumed owner had ended](coordinators/ended-owner-unprotects-live-run.md) |
 | fixed | [A rename that failed for lack of space lost a coordinator's log](coordinators/failed-rename-loses-coordinator-log.md) |
 | fixed | [A failover took containers times servers](coordinators/failover-describes-every-container.md) |
@@ -202,7 +204,9 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | open | [The engine and the exports disagreed on missing values and packing](datasets/exports-decoded-differently.md) |
+| open | [An exchange of a few labels in a large uncommitted coordinate is not detected](datasets/sample-misses-exchanged-labels.md) |
 | limit | [Times depended on the Dask chunks of a read](datasets/chunked-read-truncates-times.md) |
+| fixed | [The log of an epoch's arrays broke plain use](datasets/array-log-breaks-plain-use.md) |
 | fixed | [An assignment stored masked elements as data](datasets/assignment-drops-masks.md) |
 | fixed | [An attribute made an exported or mounted variable unreadable](datasets/attribute-hides-netcdf-variable.md) |
 | fixed | [Time bounds got the units of another NetCDF group](datasets/bounds-inherit-from-another-group.md) |
@@ -309,6 +313,8 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [A majority restart aborts the running checkpoint](log-recovery/majority-restart-aborts-checkpoint.md) |
+| open | [A majority restart can hold an epoch that the servers have freed](log-recovery/restart-holds-freed-epoch.md) |
 | fixed | [A majority restart brought back a container whose deletion had succeeded](log-recovery/confirmed-deletion-is-undone.md) |
 | fixed | [A cut-off server reports a retained epoch as released](log-recovery/cut-off-server-reports-lost-release.md) |
 | fixed | [A cut-off server served a lost commit under a reused epoch number](log-recovery/cut-off-server-serves-lost-commit.md) |
@@ -327,10 +333,10 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A running client never committed again after the log had lost a layout](log-recovery/lost-layout-stops-running-client.md) |
 | fixed | [A majority restart that lost a replica move stranded committed data](log-recovery/lost-move-strands-committed-data.md) |
 | fixed | [A server with a lost revision was told to discard committed data](log-recovery/lost-revision-strands-server.md) |
-| fixed | [A majority restart aborted the running checkpoint](log-recovery/majority-restart-aborts-checkpoint.md) |
 | fixed | [A majority restart gave out the number of an aborted epoch again](log-recovery/majority-restart-reuses-aborted-epoch.md) |
 | fixed | [A new leader held its answers about a commit that had returned](log-recovery/new-leader-forgets-published-commit.md) |
 | fixed | [A client never learned of a commit that was 1,024 decisions old](log-recovery/old-commit-reads-as-unknown.md) |
+| fixed | [A server that had missed 64 leaderships stopped the service of a rebuilt log](log-recovery/old-server-stops-rebuilt-log.md) |
 | fixed | [One rack's outage during a move left a new leader's log unconfirmed](log-recovery/rack-outage-during-move.md) |
 | fixed | [`rebuild-log --force` aborted a commit that had returned](log-recovery/rebuild-aborts-returned-commit.md) |
 | fixed | [`rebuild-log` admitted a server with a lost commit](log-recovery/rebuild-admits-forked-server.md) |
@@ -347,6 +353,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [After `rebuild-log`, the recovered snapshots aborted a job's checkpoints](log-recovery/recovered-snapshots-exhaust-quota.md) |
 | fixed | [A restored log hid a commit that had returned](log-recovery/restored-log-hides-returned-commit.md) |
 | fixed | [A restored coordinator log was served](log-recovery/restored-log-is-served.md) |
+| fixed | [A commit succeeded without a rank's write, after a majority restart had revived another join](log-recovery/revived-join-confirms-missing-write.md) |
 | fixed | [A leader with a stale log aborted a committed epoch](log-recovery/stale-leader-aborts-committed-epoch.md) |
 | fixed | [A stale log told a newer credential that its container was deleted](log-recovery/stale-log-denies-credential.md) |
 | fixed | [A transfer from a cut-off server lacked a retained epoch](log-recovery/transfer-lacks-retained-epoch.md) |
@@ -392,6 +399,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [The `loss accept` of 0.9.0 let a returning disk undo it, also after the finalization](losses/old-command-accepts-loss-without-count.md) |
 | fixed | [A peer's read error marked intact coded replicas as damaged](losses/peer-read-error-flags-intact-replicas.md) |
 | fixed | [A restart discarded intact epochs after `loss accept` of recovered data](losses/recovered-loss-keeps-snapshot.md) |
+| fixed | [`loss accept` failed beside frequent commits](losses/released-epoch-fails-acceptance.md) |
 | fixed | [A run that started before a restart choice ended it](losses/restart-choice-ended-by-earlier-run.md) |
 | fixed | [After `loss discard`, a restart loaded a checkpoint without the lost objects](losses/restart-loads-epoch-of-discard.md) |
 | fixed | [A disk that returned after `loss accept` put lost objects into later epochs](losses/returning-disk-undoes-accepted-loss.md) |
@@ -481,6 +489,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [The pins of a read-only credential aborted checkpoints through the quota](pins/read-only-pin-aborts-checkpoints.md) |
 | fixed | [The tombstones of objects that only a read-only pin retained counted toward the quota](pins/read-only-pin-charges-object-tombstones.md) |
 | fixed | [The clean-up after `rebuild-log` released the history of the age rules](pins/rebuild-advice-releases-aged-epochs.md) |
+| fixed | [After a majority restart, a refused deletion named running coordinators as absent](pins/refusal-names-running-coordinators.md) |
 | fixed | [A list of retained epochs had a released one](pins/retained-list-has-released-epoch.md) |
 | fixed | [A variable that passed through the client and a second task lost its pin](pins/returned-variable-loses-lease.md) |
 | fixed | [A silent fenced pin delayed a deferred commit by stall_timeout](pins/silent-pin-delays-deferred-commit.md) |
@@ -511,6 +520,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [The placement test failed now and then](replication/placement-test-race.md) |
 | fixed | [After a rack's loss, commits waited for everything that a slow server had ever missed](replication/slow-server-backlog-stops-commits.md) |
 | fixed | [Servers repeatedly discarded a slow writer's record](replication/slow-writer-loses-record-repeatedly.md) |
+| fixed | [Frequent small epochs starved the catch-up of a host with several servers](replication/small-epochs-starve-catch-up.md) |
 | fixed | [A learner that cannot catch up blocks a rebuild](replication/stuck-learner-blocks-rebuild.md) |
 | fixed | [Writers skipped a second member of a group, and the commit waited for repairs](replication/writers-skip-second-member.md) |
 
@@ -577,6 +587,11 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [In a container from 0.2.0, the loss of a container attribute did not end](upgrades/lost-attributes-of-0-2-0.md) |
 | fixed | [Intact attributes read as lost after their migration](upgrades/migration-loses-intact-attributes.md) |
 | fixed | [Credential files of 0.2.0 with a removed setting no longer loaded](upgrades/old-credential-files-refused.md) |
+| fixed | [A job of 0.9.0 read an outdated object's write epoch as 2^64 - 1](upgrades/old-job-misreads-write-epoch.md) |
+| fixed | [`rebuild-log` of 0.9.0 was accepted after the finalization](upgrades/old-rebuild-log-is-accepted.md) |
+| fixed | [The catch-up of a 0.9.0 server could time out at a saturated source](upgrades/old-target-times-out-at-saturated-source.md) |
+| fixed | [A refused start of 0.9.0 erased the loss counts, and a lost object reappeared](upgrades/refused-downgrade-erases-loss-counts.md) |
+| fixed | [Jobs did not skip a slow server if the leader had the other release](upgrades/slow-server-is-not-skipped.md) |
 | fixed | [One large sparse array made a container of 0.2.0 unreadable](upgrades/sparse-array-blocks-upgrade.md) |
 | fixed | [An upgrade kept undecided epochs](upgrades/upgrade-keeps-undecided-epochs.md) |
 | fixed | [`verify` succeeded on data whose loss an earlier release had accepted](upgrades/verify-misses-loss-of-earlier-release.md) |

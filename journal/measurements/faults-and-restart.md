@@ -99,3 +99,17 @@ When the old leader restarted, the new one lost its leadership and regained it w
 
 The final code ran with eight servers on each machine's core, 8+2 and 20 s between epochs. Its two checkpoints took 58.5 and 59.6 s, their commits 2.9 and 2.0 s, and the read p99 was 2.0 s.
 There was no abort, election or wrong byte. The [earlier run](where-the-time-goes.md#3200-servers-again) took 72 s and then aborted. Two epochs do not exclude a rare abort.
+
+## 1,000 servers under faults
+
+Commit c8cf6f2c ran on 100 one-core machines with ten servers each. Two jobs of `epochstore-workload` with 20,000 ranks each, one with three copies and one with 8+2, ran for 330 s beside 24 readers.
+The eight faults were power cuts of a machine, of two coordinators in turn and of all 1,000 servers; a pause; a rack's partition with its rebuild; a coordinator's one-way partition; and 35 s in which the servers' packets
+were delayed by 20 to 40 ms, reordered, duplicated and lost.
+
+| Container | Commits | Aborts | Reads | Violations of `check_history.py` |
+|---|---|---|---|---|
+| three copies | 24 | 2 | 3,302 | 0 |
+| 8+2 | 23 | 1 | 2,911 | 0 |
+
+The histories lack the faults' times, so the checker did not explain the aborts. Every commit had two copies in some group. One machine had a load average of 60, and its servers missed the status's 2 s.
+The cluster was healthy within 95 s of the job's end. An earlier run with 5,000 ranks passed its audits, but its histories were discarded by mistake before they were checked.

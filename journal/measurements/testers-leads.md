@@ -142,3 +142,26 @@ A model reviewer compared the changed tests with their earlier forms.
 - The test of a rebuild with a silent member counts timeouts instead of bounding the time to 15 s.
 - The tests of strided reads and of pipelining run only in the simulator. In the fault harness, the rack no longer returns during its rebuild.
 - The expected-to-fail test of bands was deleted with its fix. Its smaller records take 1.41 bytes per byte.
+
+## Leads from the tests of limits, credentials and the upgrade
+
+Three model testers ran on 0ed4d9a8, and five on the fixes that followed. Their finds have bug files. These leads have no test.
+
+| Area | Lead |
+|---|---|
+| coded reads | With two hung disks, reads of a key or a box took 30 s. With read errors on one member and another cut off from its peers, reads took 20 to 46 s. |
+| | A small fragment request waits behind an unanswered call to its slot, even if the slot has a new member. |
+| majority restart | With an old disk, pending pins fail after 12 s with "it began before the oldest result", despite a longer timeout. `fenced` can reveal an unconfirmed takeover. |
+| | A `node add` that times out for a missing coordinator does not name it. |
+| upgrade | A forced `rebuild-log` before the finalization loses a commit whose holders return on 0.9.0, as in 0.9.0 alone. A node that is down at the finalization accepts 0.9.0 until it learns of it. |
+| | 0.9.0 cannot restore the lost manifest of a new archive. |
+| large reads | Six slow readers caused 12 times the disk reads and 4 times the server's CPU time, since responses travel in pieces. Paused readers keep their descriptors. |
+| clients | Concurrent `write_dataset` calls that repeat an equal coordinate abort each other. `restore_files` turns a directory's mode 0555 into 0755. |
+
+Nobody ran the age rules' pause, large directives, damaged batch tables, index copies on full disks or the paged salvage on real processes, apart from the project's own tests.
+
+### The weaker tests
+
+Restored: four silent owners in the restart, the rack's return during its rebuild, the 500 ms and zero disconnections beside a slow reader, the 15 s of a rebuild beside a silent member, and the two ranks of the
+restarted job. The decoding by faster members still limits CPUs, strided reads and pipelining run only in the simulator, and `server_profiler_test` ignores `catalog_epoch`.
+The minimum budgets of c0b2c567 remain; they affect no valid config.
