@@ -71,6 +71,11 @@ class SegmentStore final : public Store {
   Task<Status> flush_epoch(ContainerId container, EpochNumber epoch, std::string seal) override {
     CO_RETURN_IF_ERROR(context_.recovery_sync_status);
     co_await context_.reserve.wait_for_release();
+    const CheckpointEstimator* const estimator = find_or_null(checkpoints_, container);
+    if (estimator != nullptr && estimator->get_checkpoint_bytes() == 0 &&
+        pending_.count_segment_bytes(container, epoch) != 0) {
+      table_.report_change(container);  // See estimate_checkpoints().
+    }
     co_return co_await pending_.flush_epoch(container, epoch, std::move(seal));
   }
   std::string find_seal(ContainerId container, EpochNumber epoch) const override {
@@ -266,9 +271,7 @@ class SegmentStore final : public Store {
   void request_analysis(ContainerId container) override { aggregator_.request_analysis(container); }
   ContainerUsage get_container_usage(ContainerId container,
                                      std::span<const EpochNumber> omitted_epochs) const override {
-    const auto found = checkpoints_.find(container);
-    const CheckpointEstimator estimator =
-        found != checkpoints_.end() ? found->second : CheckpointEstimator();
+    const CheckpointEstimator estimator = estimate_checkpoints(container);
     const SegmentBytes bytes = table_.get_segment_bytes(container);
     const uint64_t live_bytes = aggregator_.estimate_live_bytes(container);
     return {estimator.get_checkpoint_bytes(),
@@ -316,6 +319,20 @@ class SegmentStore final : public Store {
       drain_timer_.reset();
       context_.options.on_drain();
     });
+  }
+
+  // An estimate needs two epochs. The second one counts while it is pending, or a pin that directly
+  // follows its commit would be granted before the leader knows any size.
+  CheckpointEstimator estimate_checkpoints(ContainerId container) const {
+    const CheckpointEstimator* const installed = find_or_null(checkpoints_, container);
+    if (installed == nullptr) return {};
+    CheckpointEstimator estimator = *installed;
+    if (estimator.get_checkpoint_bytes() != 0) return estimator;
+    for (const auto& [epoch, groups] : pending_.list_epochs(container)) {
+      estimator.add_segment(epoch, pending_.count_segment_bytes(container, epoch), 0,
+                            context_.runtime.get_time());
+    }
+    return estimator;
   }
 
   void restore_checkpoint_estimates() {

@@ -255,6 +255,26 @@ TEST_F(AggregationTest, CheckpointEstimateSurvivesARestart) {
   EXPECT_NEAR(store_->get_container_usage(kContainer).checkpoint_bytes, 5e6, 2e5);
 }
 
+TEST_F(AggregationTest, CheckpointEstimateIsKnownAtTheSealOfTheSecondEpoch) {
+  commit_epoch(generate_checkpoint(50, 100'000));
+  std::vector<OwnedRecord> records = generate_checkpoint(50, 100'000);
+  const Batch batch = make_batch({kContainer, 2, kReplica.group, {0, 1, 0}}, records);
+  ASSERT_TRUE(store_->append_batch(batch).is_ok());
+  ASSERT_TRUE(simulation_.run_task(store_->flush_epoch(kContainer, 2)).is_ok());
+  EXPECT_NEAR(store_->get_container_usage(kContainer).checkpoint_bytes, 5e6, 2e5);
+  store_->discard_epoch(kReplica, 2);
+  EXPECT_EQ(store_->get_container_usage(kContainer).checkpoint_bytes, 0);
+}
+
+TEST(CheckpointEstimatorTest, ExpectsTheDeferredCopiesOfTheSecondEpoch) {
+  CheckpointEstimator estimator;
+  estimator.add_segment(1, 900, 0, {});
+  estimator.add_segment(2, 600, 0, {});
+  EXPECT_EQ(estimator.get_checkpoint_bytes(), 900);
+  estimator.add_segment(3, 500, 0, {});
+  EXPECT_EQ(estimator.get_checkpoint_bytes(), 600);
+}
+
 TEST(CheckpointEstimatorTest, IgnoresOneImportAndSmallEpochsAndForgetsOldSizes) {
   CheckpointEstimator estimator;
   EpochNumber epoch = 0;

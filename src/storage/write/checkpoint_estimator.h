@@ -29,7 +29,9 @@ class EpochSizeTracker {
 
   uint64_t get_second_largest_bytes() const {
     LargestEpochs largest = current_;
-    largest.add_epoch(epoch_bytes_);
+    // The second epoch alone decides the estimate, and its deferred copies can still be missing.
+    const bool is_second_epoch = current_.second_bytes == 0 && previous_bytes_ == 0;
+    largest.add_epoch(is_second_epoch ? 2 * epoch_bytes_ : epoch_bytes_);
     return std::max(largest.second_bytes, previous_bytes_);
   }
 
