@@ -96,6 +96,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Ctrl-C deadlocked an mpi4py job whose ranks were not all in the collective call](client/interrupted-rank-waits-forever.md) |
 | fixed | [The second checkpoint of a server outage stopped the model](client/lookup-timeout-stops-model.md) |
 | fixed | [Paused slow writers held a server's memory for pieces in turn](client/paused-slow-writers-hold-memory-in-turn.md) |
+| fixed | [Responses in pieces throttled a distant reader, or started again](client/pieces-throttle-distant-reader.md) |
 | fixed | [`run_queued_reads` succeeds without filling the destinations](client/queued-reads-succeed-without-data.md) |
 | fixed | [`run_queued_reads` succeeded while another thread was still making the read](client/queued-run-returns-before-data.md) |
 | fixed | [A stuck read waited for a server that answered other requests](client/read-waits-for-server-that-answers-others.md) |
@@ -313,6 +314,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [Listings show changes that a majority restart can undo](log-recovery/listing-shows-unconfirmed-changes.md) |
 | open | [A majority restart aborts the running checkpoint](log-recovery/majority-restart-aborts-checkpoint.md) |
 | open | [A majority restart can hold an epoch that the servers have freed](log-recovery/restart-holds-freed-epoch.md) |
 | fixed | [A majority restart brought back a container whose deletion had succeeded](log-recovery/confirmed-deletion-is-undone.md) |
@@ -548,6 +550,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Each quota check scanned all groups, and two suspected stalls](space/quota-checks-scan-all-groups.md) |
 | fixed | [`node add` moved the small containers onto the new servers, and filled them](space/rebalance-stacks-small-containers.md) |
 | fixed | [A retention policy that could not fit was granted while the servers restarted](space/restart-bypasses-space-admission.md) |
+| fixed | [A pin after a container's second commit was granted without room for it](space/second-pin-precedes-checkpoint-size.md) |
 | fixed | [An epoch that awaited its successor's publication counted against the quota](space/superseded-epoch-exceeds-quota.md) |
 | fixed | [Range tombstones accumulated behind a snapshot, and slowed every read](space/tombstones-accumulate-behind-snapshot.md) |
 | fixed | [Transfers to a slow server filled the healthy servers' disks](space/transfer-fills-healthy-disks.md) |

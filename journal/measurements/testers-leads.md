@@ -145,7 +145,7 @@ A model reviewer compared the changed tests with their earlier forms.
 
 ## Leads from the tests of limits, credentials and the upgrade
 
-Three model testers ran on 0ed4d9a8, and five on the fixes that followed. Their finds have bug files. These leads have no test.
+Three model testers ran on 0ed4d9a8, and six on the fixes that followed. Their finds have bug files. These leads have no test.
 
 | Area | Lead |
 |---|---|
@@ -155,6 +155,7 @@ Three model testers ran on 0ed4d9a8, and five on the fixes that followed. Their 
 | | A `node add` that times out for a missing coordinator does not name it. |
 | upgrade | A forced `rebuild-log` before the finalization loses a commit whose holders return on 0.9.0, as in 0.9.0 alone. A node that is down at the finalization accepts 0.9.0 until it learns of it. |
 | | 0.9.0 cannot restore the lost manifest of a new archive. |
+| quotas | The tombstones of 12,000 tables with one key each take 100 times their data, so their deletion in one epoch exceeds the bound of 16 times a quota of 2 MiB. |
 | large reads | Six slow readers caused 12 times the disk reads and 4 times the server's CPU time, since responses travel in pieces. Paused readers keep their descriptors. |
 | clients | Concurrent `write_dataset` calls that repeat an equal coordinate abort each other. `restore_files` turns a directory's mode 0555 into 0755. |
 

@@ -86,6 +86,16 @@ TEST_F(MajorityRestartTest, LookupRevealsNoDeletionThatARestartCanLose) {
   EXPECT_THAT(call_leader(lookup), has_code(ErrorCode::kNotFound));
 }
 
+TEST_F(MajorityRestartTest, KnownIssueListingRevealsNoDeletionThatARestartCanLose) {
+  begin_lost_entries();
+  stop_servers();
+  send_unconfirmed_request(parse_text("delete_container <container: 1>"));
+  const auto listing = call_leader(parse_text("list_containers <>"));
+  const bool reveals_deletion =
+      listing.is_ok() && listing->message.container_list().containers().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reveals_deletion), "reveals_deletion");
+}
+
 TEST_F(MajorityRestartTest, CheckpointOfAnUnfinishedRankAbortsWithoutAConfirmation) {
   const auto client = make_client();
   const auto container = simulation.run_task(client->open_container("ocean"));
