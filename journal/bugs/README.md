@@ -57,6 +57,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [An aborted checkpoint checked calls against a guessed array specification](client/aborted-checkpoint-guesses-array-spec.md) |
 | open | [A coded restart waited for its slowest servers, and repeated its requests under overload](client/coded-restart-waits-for-slow-servers.md) |
 | open | [With a rack down, a coded restart of small records takes six times as long](client/degraded-restart-sends-tiny-messages.md) |
 | open | [A failed allocation inside a call aborted the process](client/failed-allocation-aborts-process.md) |
@@ -65,7 +66,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | limit | [The backlog can exhaust a hidden cgroup that another container shares](client/backlog-ignores-hidden-sibling.md) |
 | limit | [gfortran copies a component section, which can overflow the stack](client/fortran-copies-component-section.md) |
 | fixed | [An interrupted call took effect after the client's next call](client/abandoned-call-applies-after-later-call.md) |
-| fixed | [An aborted checkpoint checked calls against a guessed array specification](client/aborted-checkpoint-guesses-array-spec.md) |
 | fixed | [An aborted checkpoint waited for `unreachable_timeout` per object](client/aborted-checkpoint-waits-per-object.md) |
 | fixed | [The backlog got a model killed in a Linux container](client/backlog-exceeds-hidden-limit.md) |
 | fixed | [The backlog ignored memory peaks that the job had already reached](client/backlog-ignores-peaks.md) |
