@@ -61,8 +61,12 @@ def test_last_checkpoint_follows_an_interrupted_one(container, output_directory,
         assert snapshot.open_array("step")[:].tolist() == [snapshot.epoch] * 2 != [1, 1]
 
 
-@pytest.mark.parametrize("rank_count", [2, 5])
-def test_job_exits_if_only_some_ranks_are_interrupted_in_the_call(container, rank_count):
+@pytest.mark.xfail(
+    reason="journal/bugs/client/interrupted-rank-waits-forever.md",
+    strict=True,
+    raises=pytest.fail.Exception,
+)
+def test_job_exits_if_only_some_ranks_are_interrupted_in_the_call(container):
     source = """
         import os, signal, time
         from mpi4py import MPI
@@ -77,17 +81,12 @@ def test_job_exits_if_only_some_ranks_are_interrupted_in_the_call(container, ran
             checkpointer.open_checkpoint()
     """
     mpiexec = Path(sys.executable).with_name("mpiexec")
-    command = (
-        "timeout",
-        JOB_TIMEOUT_SECONDS,
-        mpiexec,
-        "-n",
-        rank_count,
-        *make_python_command(container, source),
-    )
+    command = "timeout", 20, mpiexec, "-n", 2, *make_python_command(container, source)
     with start_process(*command, stdin=DEVNULL) as job:
         error = job.communicate()[1]
-    assert job.returncode != 124 and "KeyboardInterrupt" in error, error
+    if job.returncode == 124:
+        pytest.fail("the job still ran after 20 s")
+    assert "KeyboardInterrupt" in error, error
 
 
 def test_reductions_match_the_blocking_ones_of_other_languages(container):

@@ -61,6 +61,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | open | [A coded restart waited for its slowest servers, and repeated its requests under overload](client/coded-restart-waits-for-slow-servers.md) |
 | open | [With a rack down, a coded restart of small records takes six times as long](client/degraded-restart-sends-tiny-messages.md) |
 | open | [A failed allocation inside a call aborted the process](client/failed-allocation-aborts-process.md) |
+| open | [Ctrl-C deadlocks an mpi4py job whose ranks are not all in the collective call](client/interrupted-rank-waits-forever.md) |
 | open | [Many slow hosts with large records do not fill their links](client/slow-hosts-wait-for-piece-memory.md) |
 | limit | [`require_array` failed in a checkpoint that a server outage had aborted](client/aborted-checkpoint-stops-model.md) |
 | limit | [The backlog can exhaust a hidden cgroup that another container shares](client/backlog-ignores-hidden-sibling.md) |
@@ -93,7 +94,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A model that freed its MPI communicator died at its next checkpoint](client/freed-communicator-stops-model.md) |
 | fixed | [A member with a hung disk stalled a coded read for 30 s](client/hung-member-stalls-coded-read.md) |
 | fixed | [An interrupt inside `open_checkpoint()` hung an MPI job's last checkpoint](client/interrupt-breaks-collective.md) |
-| fixed | [Ctrl-C deadlocked an mpi4py job whose ranks were not all in the collective call](client/interrupted-rank-waits-forever.md) |
 | fixed | [The second checkpoint of a server outage stopped the model](client/lookup-timeout-stops-model.md) |
 | fixed | [Paused slow writers held a server's memory for pieces in turn](client/paused-slow-writers-hold-memory-in-turn.md) |
 | fixed | [Responses in pieces throttled a distant reader, or started again](client/pieces-throttle-distant-reader.md) |

@@ -8,7 +8,7 @@ from . import _core
 from ._array_log import ArrayLog
 from ._container_handle import ContainerHandle
 from .errors import EpochAbortedError, InvalidArgumentError
-from .mpi import OwnedCommunicator, limit_interrupted_exit
+from .mpi import OwnedCommunicator
 from .reader import Snapshot
 from .writer import Epoch
 
@@ -114,14 +114,7 @@ class Checkpointer:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(
-        self,
-        exception_type: type[BaseException] | None,
-        exception: BaseException | None,
-        _traceback: object,
-    ) -> None:
-        if isinstance(exception, KeyboardInterrupt) and self._writer_count > 1:
-            limit_interrupted_exit(exception)
+    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
         try:
             if exception_type is None and self._handle is not None:
                 self.finish_run()

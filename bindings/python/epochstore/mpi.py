@@ -1,16 +1,11 @@
 """What the package needs of mpi4py, which is optional."""
 
-import atexit
 import functools
-import signal
-import sys
 import uuid
 from collections.abc import Callable
 from typing import Any, Protocol, TypedDict
 
 from . import _core
-
-_INTERRUPTED_EXIT_TIMEOUT_SECONDS = 25
 
 
 class Communicator(Protocol):
@@ -66,17 +61,3 @@ def make_max_reduction(communicator: Communicator) -> Callable[[Any], None]:
     from mpi4py import MPI
 
     return functools.partial(_core.reduce_in_place, communicator.Allreduce, MPI.IN_PLACE, MPI.MAX)
-
-
-def limit_interrupted_exit(interrupt: KeyboardInterrupt) -> None:
-    """If `interrupt` ends the program, SIGALRM ends an exit that takes too long, and so the job.
-
-    Another rank can be in a reduction that this one never enters. MPI_Finalize would wait for it.
-    """
-
-    def start_alarm() -> None:
-        if getattr(sys, "last_value", None) is interrupt:
-            signal.signal(signal.SIGALRM, signal.SIG_DFL)
-            signal.alarm(_INTERRUPTED_EXIT_TIMEOUT_SECONDS)
-
-    atexit.register(start_alarm)

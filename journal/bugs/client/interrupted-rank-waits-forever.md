@@ -1,6 +1,6 @@
-# Ctrl-C deadlocked an mpi4py job whose ranks were not all in the collective call
+# Ctrl-C deadlocks an mpi4py job whose ranks are not all in the collective call
 
-Status: fixed
+Status: open
 
 Found by the model tester of the clients and connectors. The [fix that keeps ranks in step](interrupt-breaks-collective.md) caused it.
 
@@ -8,14 +8,13 @@ Found by the model tester of the clients and connectors. The [fix that keeps ran
 
 **Cause.** An interrupted rank joined a blocking reduction, which the others need never enter.
 
-**Fix.** If an uncaught `KeyboardInterrupt` has left the checkpointer of several ranks, the exit sets an alarm of 25 s. It ends a rank that is still in `MPI_Finalize`, and the launcher then ends the job.
+**Tried, or rejected.**
 
-**Rejected.**
-
+- An alarm of 25 s at the exit of a rank with an uncaught `KeyboardInterrupt` ended the job. A model tester showed that it also killed another rank's longer cleanup, such as a copy of its output, and missed a checkpointer without a `with` block. It was undone.
 - With `MPI_Iallreduce`, an interrupted rank left the reduction after 3 s. A model tester showed that it never matches the blocking call of C and Fortran ranks, and that an exit with a pending request strands other ranks. It was undone.
 - With a final reduction in `__exit__`, a rank with an exception would block while the others are in the program's own MPI calls.
 - `MPI_Abort` at once would cut off the other ranks' cleanup.
 
-**Limit.** A rank that catches the interrupt, or raises `SystemExit`, and then skips the collective call still blocks the others, as in any mpi4py program.
+**Workaround.** `python -m mpi4py` aborts the job at an uncaught exception. Otherwise the job must be killed.
 
-**Tests.** `test_job_exits_if_only_some_ranks_are_interrupted_in_the_call` and the next in `bindings/tests/test_collective_interrupts.py`.
+**Test.** `test_job_exits_if_only_some_ranks_are_interrupted_in_the_call` in `bindings/tests/test_collective_interrupts.py`.
