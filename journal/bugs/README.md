@@ -520,6 +520,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A change of the replication mode released the last epoch with three copies](replication/mode-change-releases-replicated-epoch.md) |
 | fixed | [Members that had answered `unavailable` got no relay](replication/no-relay-after-unavailable.md) |
 | fixed | [The placement test failed now and then](replication/placement-test-race.md) |
+| fixed | [A pause of 3 s could make a healthy server count as slow](replication/short-pause-makes-server-slow.md) |
 | fixed | [After a rack's loss, commits waited for everything that a slow server had ever missed](replication/slow-server-backlog-stops-commits.md) |
 | fixed | [Servers repeatedly discarded a slow writer's record](replication/slow-writer-loses-record-repeatedly.md) |
 | fixed | [Frequent small epochs starved the catch-up of a host with several servers](replication/small-epochs-starve-catch-up.md) |

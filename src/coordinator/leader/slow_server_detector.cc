@@ -43,10 +43,10 @@ void SlowServerDetector::KnownRate::add_sample(double rate, double backlog_fract
   }
 }
 
-void SlowServerDetector::Backlog::add_sample(Duration sample_duration, double rate,
-                                             double median_rate) {
+void SlowServerDetector::Backlog::add_sample(Duration sample_duration, Duration evidence_duration,
+                                             double rate, double median_rate) {
   duration += sample_duration;
-  if (rate < kLateRateFraction * median_rate) late_duration += sample_duration;
+  if (rate < kLateRateFraction * median_rate) late_duration += evidence_duration;
   const double seconds = std::chrono::duration<double>(sample_duration).count();
   byte_count += rate * seconds;
   median_byte_count += median_rate * seconds;
@@ -110,8 +110,10 @@ void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load,
   if (backlog_fraction < kMinBacklogTimeFraction || is_only_fetching) {
     server.backlog = server.write_backlog = {};
   } else if (is_saturated) {
-    server.backlog.add_sample(elapsed, judged_rate, median_bytes_per_second_);
-    server.write_backlog.add_sample(elapsed, judged_rate, median_bytes_per_second_);
+    server.backlog.add_sample(elapsed, limit_evidence(elapsed), judged_rate,
+                              median_bytes_per_second_);
+    server.write_backlog.add_sample(elapsed, limit_evidence(elapsed), judged_rate,
+                                    median_bytes_per_second_);
     if (fetch_rate > kMaxFetchFraction * rate) server.write_backlog = {};
   }
   // Unless the others have been saturated, their rate is that of bursts, and too inexact.
@@ -165,15 +167,18 @@ Duration SlowServerDetector::estimate_transfer_time(uint64_t batch_count) const 
       std::min(byte_count / std::max(peak_median_bytes_per_second_, 1.0), kMaxEstimateSeconds)));
 }
 
+// A sample ends at a report, so irregular reports make it longer than the sample interval. The
+// limit keeps one long gap between reports from deciding.
+Duration SlowServerDetector::limit_evidence(Duration sample_duration) const {
+  return std::min(sample_duration, 2 * get_sample_interval());
+}
+
 void SlowServerDetector::update_verdict(ServerId id, Duration sample_duration,
                                         bool is_sample_slow) {
-  // A sample ends at a report, so irregular reports make it longer than the sample interval. The
-  // limit keeps one long gap between reports from deciding.
   Server& server = servers_[id];
-  server.contrary_duration =
-      is_sample_slow == is_slow(id)
-          ? Duration::zero()
-          : server.contrary_duration + std::min(sample_duration, 2 * get_sample_interval());
+  server.contrary_duration = is_sample_slow == is_slow(id)
+                                 ? Duration::zero()
+                                 : server.contrary_duration + limit_evidence(sample_duration);
   // Otherwise, reports that come slightly early would cost a whole further sample.
   if (server.contrary_duration < timeout_ - get_sample_interval() / 4) return;
   if (is_sample_slow) {

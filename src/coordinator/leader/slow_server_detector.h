@@ -69,7 +69,8 @@ class SlowServerDetector {
     double byte_count = 0;
     double median_byte_count = 0;
 
-    void add_sample(Duration sample_duration, double rate, double median_rate);
+    void add_sample(Duration sample_duration, Duration evidence_duration, double rate,
+                    double median_rate);
     // Whether the median would have received these bytes much earlier, and by `min_delay`.
     bool is_behind(std::chrono::duration<double> min_delay) const;
   };
@@ -84,6 +85,7 @@ class SlowServerDetector {
   };
 
   Duration get_sample_interval() const { return timeout_ / kSampleCount; }
+  Duration limit_evidence(Duration sample_duration) const;
   void update_verdict(ServerId id, Duration sample_duration, bool is_sample_slow);
   bool is_worth_skipping(const Server& server) const;
   void add_verdicts(ServerId first_id);
