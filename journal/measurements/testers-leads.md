@@ -166,3 +166,14 @@ Nobody ran the age rules' pause, large directives, damaged batch tables, index c
 Restored: four silent owners in the restart, the rack's return during its rebuild, the 500 ms and zero disconnections beside a slow reader, the 15 s of a rebuild beside a silent member, and the two ranks of the
 restarted job. The decoding by faster members still limits CPUs, strided reads and pipelining run only in the simulator, and `server_profiler_test` ignores `catalog_epoch`.
 The minimum budgets of c0b2c567 remain; they affect no valid config.
+
+A model tester read the changes to existing tests that came with these fixes. These became weaker, or lost their trigger:
+
+| Test | Change |
+|---|---|
+| `RelaunchedRunIsNotBlamed...` | Its first launch now closes its connection. With the former input, the epoch aborts. |
+| `test_first_checkpoint_opens_an_array...` | It was expected to fail, and needed an answer during the outage. Waiting for its end now passes. |
+| `CredentialTest`, for ended credentials | They may release and prune pins. These tests do not check whose. |
+| the lost changes in `LostMapTest`, `RejoinTest` and `RemovalTest` | They expect `timeout` instead of success, since such a change is no longer confirmed. |
+| `RestartOfAllCoordinatorsDoesNotDelayOpenContainer` | It asserts the `timeout` of the newest snapshot, which is the open part of its bug. |
+| `RunningClientOutlivesALostServer`, `OriginalDisksKeepTheirReplicas...` | They no longer cover a write that failed before the restart, and a deletion that a power cut undoes. |

@@ -10,7 +10,7 @@ Found by the model tester of the clients and connectors. The [fix that keeps ran
 
 **Tried, or rejected.**
 
-- An alarm of 25 s at the exit of a rank with an uncaught `KeyboardInterrupt` ended the job. A model tester showed that it also killed another rank's longer cleanup, such as a copy of its output, and missed a checkpointer without a `with` block. It was undone.
+- An alarm of 25 s at the exit of a rank with an uncaught `KeyboardInterrupt` ended the job. It missed a checkpointer without a `with` block, as a model tester showed, and killed another rank's longer cleanup, such as a copy of its output. It was undone.
 - With `MPI_Iallreduce`, an interrupted rank left the reduction after 3 s. A model tester showed that it never matches the blocking call of C and Fortran ranks, and that an exit with a pending request strands other ranks. It was undone.
 - With a final reduction in `__exit__`, a rank with an exception would block while the others are in the program's own MPI calls.
 - `MPI_Abort` at once would cut off the other ranks' cleanup.
