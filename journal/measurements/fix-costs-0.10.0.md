@@ -66,3 +66,42 @@ Commit 5ce35022 against f3474d04, with the checkpoint command and the method abo
 | | restart, MB/s | 397, 405, 430 | 462, 457, 446 |
 
 With 8+2, the median commit takes 12 ms longer, which makes the checkpoint 3% slower, and the median read p99 is 7 ms higher. The cause was not examined.
+
+## After the changes to memory, space and credentials
+
+Commit b6a8546b against f3474d04, three alternating runs on new random data, with the checkpoint command above. No run had an abort or a violation. The last workload keeps four old snapshots while it overwrites millions of keys in each of five epochs.
+
+| Workload | Figure | 0.9.0 | 0.10.0 |
+|---|---|---|---|
+| three copies, 2 GB of tiles | checkpoint, ms | 1,006, 757, 756 | 746, 759, 752 |
+| | commit, ms | 96, 38, 37 | 27, 36, 37 |
+| | read p99, ms | 18, 23, 28 | 21, 24, 25 |
+| | restart, MB/s | 3,427, 3,335, 3,189 | 3,496, 3,454, 3,451 |
+| 8+2, 2 GB of tiles | checkpoint, ms | 458, 495, 485 | 493, 486, 495 |
+| | commit, ms | 50, 52, 56 | **67, 53, 63** |
+| | read p99, ms | 39, 40, 39 | **46, 40, 43** |
+| | restart, MB/s | 1,321, 1,142, 1,157 | 1,211, 1,228, 1,244 |
+| | a server's peak memory, MiB | 105, 107, 111 | **131, 130, 143** |
+| 200 MB of keys | checkpoint, ms | 392, 377, 417 | 410, 404, 392 |
+| | commit, ms | 115, 100, 101 | **124, 108, 116** |
+| | read p99, ms | 99, 111, 106 | **114, 138, 116** |
+| | restart, MB/s | 426, 453, 386 | 458, 421, 448 |
+| 320 MB of keys with values of 32 bytes | checkpoint, ms | 1,229, 1,161, 1,157 | 1,066, 1,202, 1,249 |
+| | read p99, ms | 205, 184, 202 | 187, 191, 209 |
+| | a server's peak memory, MiB | 268, 275, 259 | 262, 267, 261 |
+
+From Python and the command line, on six servers in memory, in seconds:
+
+| Workload | 0.9.0 | 0.10.0 |
+|---|---|---|
+| 100,000 writes of 64 bytes to an array with dimension names | 0.48, 0.48, 0.48 | **0.72, 0.73, 0.72** |
+| 200 small commits | 1.25, 1.35, 1.30 | 1.30, 1.27, 1.40 |
+| 30 `write_dataset` calls with a 2-D coordinate | 0.75, 0.75, 0.76 | **0.84, 0.86, 0.87** |
+| a write of 12 chunks of 32 MiB | 0.46, 0.45, 0.46 | 0.47, 0.48, 0.44 |
+| three reads of them | 1.04, 1.11, 1.14 | **1.23, 1.25, 1.23** |
+| `put-files`, eight files of about 1 GB in all | 1.10, 1.08, 1.00 | 1.12, 1.13, 0.99 |
+| `get-files` of them | 0.40, 0.39, 0.41 | **0.44, 0.44, 0.41** |
+
+The [log of an epoch's arrays](../design/coordinate-log.md) probably causes the slower small writes and datasets, and the responses in pieces the slower large reads. No cause was isolated. The C interface and encrypted connections were not timed.
+
+The rolling upgrade above ran again with 40aba113. With three copies and with 4+2, one run with 19 kills each, 601 and 597 checkpoints committed, none aborted, and the slowest took 0.9 s.

@@ -659,3 +659,14 @@ often found no unflushed block. The final one stops at a random flush under load
 
 **The harness had one defect.** A mount namespace that another test created copied the mount of `--power-cuts`, so the shut-down file system survived its remount, and all
 nodes exited with EIO. The driver now mounts in a private namespace. A separate review accepted the change.
+
+## Rehearsal of the final checks of 0.10.0
+
+| Check | Commit | Result |
+|---|---|---|
+| `run_faults.py --power-cuts 12` on XFS, with three copies and 4+2. The harness was patched for that; its shutdown call works on both file systems. | 0ed4d9a8 | 24 power cuts, 223 commits, no violation |
+| `run_faults.py --files --next-bin-directory`, eight seeds, with three copies and 2+2 | 0ed4d9a8 | no violation |
+| [1,000 servers under faults](faults-and-restart.md#1000-servers-under-faults) | c8cf6f2c | no violation |
+| 138 of the model testers' scripts for 0.9.0, without the ten on speed | fef1ed83 | 135 pass. The [Fortran copy](../bugs/client/fortran-copies-component-section.md) fails. Fixes have outdated two set-ups, whose adapted copies pass, and fail on 0.9.0. |
+| 171 scripts of earlier bugs, without those on scale | b6a8546b | 170 pass. The other omits the flag that a lost majority now needs; its adapted copy passes. |
+| simulator, 20,000 new seeds, a quarter of them coded | b6a8546b | **One failure, not yet explained:** with `--profile coded --seed 7412333`, an epoch aborts by `stall_timeout` without a cause that the design allows. |
